@@ -41,7 +41,9 @@ The note is not named by the topic's identity. A restore changes that, and the t
 
 A look-up that lands on a partition's first record proves nothing if earlier ones have expired. Taking it all the same would let `start_at = '2020-…'` lack six years in silence, so it is refused.
 **Wrong guess.** I then let any earlier record that is left vouch for those that are gone. An independent test of SQL broke that twice: by one late record at a partition's beginning, and by a time that lands just after a compacted gap. Timestamps are the producers' own.
-Now only the catalog's peaks of expired timestamps vouch, which queries of the log use too. On Apache Kafka nothing does, so there a topic that has lost records takes only `start_offsets`, which the refusal prints for that time. Any gap that a trial finds refuses a time too. The trial reads from the oldest record and from just before the answer, for seconds each, so it could miss a lone gap far from both.
+Now only the catalog's peaks of expired timestamps vouch, which queries of the log use too. On Apache Kafka nothing does, so there a topic that has lost records takes only `start_offsets`, which the refusal prints for that time. Any gap before the answer refuses a time too.
+**Wrong guess.** A trial first read from the oldest record and from just before the answer, for seconds each, and took silence for proof. It missed a lone gap far from both. Now all before the answer is read, up to where the catalog says that compaction has got, which in most topics is nowhere.
+Apache Kafka keeps no such fact, and a topic's policy may have been another, so there it is all of it. The coordinator takes the time that it needs. The upgrade's check has 20 s, and then refuses with the offsets for that time.
 
 The same test found three more. A first job's source with a start passed compacted records, since the engine excuses all of those at a first read: it now excuses only those before such a start.
 `weir.view_sources` gave 0 for a source that 0.3.0 had begun later, and now gives `NULL`. And a later start did not move the reader of a job that had stopped at expired records. It now does, once no source in reserve needs them. The upgrade's check does not know the job's offsets, so it still accepts such an upgrade with a reserve, and the status then names the drop.

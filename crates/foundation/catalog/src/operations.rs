@@ -380,6 +380,7 @@ queries! {
     log::PartitionSizes = 201,
     log::DueRewrites = 202,
     log::CountCompactions = 480 since 2,
+    log::CompactedEnds = 820 since 3,
     log::ExpiredPeaks = 270 since 3,
     log::DueRecodings = 220,
     log::ReadDictionaries = 900 since 3,

@@ -136,7 +136,9 @@ impl<D: Decoder> Partitions for Replayable<D> {
                 );
             }
             // A later gap stops the reader, since it insists on all records from the start.
-            if let Some((partition, offset)) = found.and_then(|it| it.gap) {
+            if let Some(found) = found
+                && let Some((partition, offset)) = starts::find_gap(&self.topic, source, &found).await?
+            {
                 bail!(
                     "a source may need offset {offset} of partition {partition}, which compaction has removed. If it \
                      can do without such records, give it `compacted = 'allow'`"

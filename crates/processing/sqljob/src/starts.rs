@@ -10,7 +10,7 @@ use anyhow::{Result, ensure};
 use weir::Pipeline;
 use weir::log::Topic;
 use weir_engine::Offsets;
-use weir_runtime::Host;
+use weir_runtime::{Host, faults::planted};
 use weir_sql::views::{StoredSource, StoredView};
 use weir_views::{Plan, Source, Start};
 
@@ -66,14 +66,7 @@ pub(crate) async fn note_earlier_read<D>(topic: &Topic<D>, starts: &mut Offsets)
     Ok(())
 }
 
-/// What the log has at the time of a `start_at`.
-pub(crate) struct Found {
-    pub offsets: ByPartition,
-    /// The partition and the offset of a record that compaction has removed, and that may have been of a later time.
-    pub gap: Option<(u32, i64)>,
-}
-
-/// Looks up the time at which `source` starts, unless it has none or `starts` has it.
+/// Looks up the time at which `source` starts, unless it has none or `starts` has it. Gives the offsets at that time.
 ///
 /// Producers choose timestamps, so the records that are left say nothing of those that are gone. Unless Weir's own log
 /// knows that all which have expired were earlier, the source needs all of the partition.
@@ -82,7 +75,7 @@ pub(crate) async fn look_up<D>(
     topic: &Topic<D>,
     source: &Source,
     starts: &mut Offsets,
-) -> Result<Option<Found>> {
+) -> Result<Option<ByPartition>> {
     let Some(Start::At(time_ms)) = source.start else { return Ok(None) };
     if starts.contains_key(&name_of(time_ms, source)) {
         return Ok(None);
@@ -98,14 +91,17 @@ pub(crate) async fn look_up<D>(
         |partition| earliest.get(partition) == Some(&0) || expired.get(partition).is_some_and(|&it| it < time_ms);
     let sure = offsets.iter().map(|(partition, &offset)| (*partition, if is_sure(partition) { offset } else { 0 }));
     starts.insert(name_of(time_ms, source), sure.collect());
+    Ok(Some(offsets))
+}
 
-    // A trial reads only so far. Compaction begins with the oldest records, and matters most just before the answer.
-    let before = offsets.iter().map(|(it, offset)| (*it, earliest.get(it).map_or(0, |&first| first.max(offset - 1))));
-    let mut gap = None;
-    for from in [&earliest, &before.collect()].into_iter().filter(|_| !source.allows_compaction) {
-        gap = if gap.is_some() { gap } else { topic.find_gap(from).await? };
+/// The partition and the offset of a record that compaction has removed before the offsets that were `found` for the time
+/// of `source`. It may have been of a later time, wherever it lay.
+pub(crate) async fn find_gap<D>(topic: &Topic<D>, source: &Source, found: &ByPartition) -> Result<Option<(u32, i64)>> {
+    if source.allows_compaction || planted("start-trusts-a-compacted-topic") {
+        Ok(None)
+    } else {
+        topic.find_gap_before(found).await
     }
-    Ok(Some(Found { offsets, gap }))
 }
 
 /// The first partition in which `source` starts before the `earliest` record, and the offset of that.

@@ -4,9 +4,10 @@ use std::ops::Range;
 use std::time::Duration;
 
 use datafusion::arrow::array::ArrayRef;
+use weir_catalog::log::{CompactedEnds, ConfigureTopic};
 use weir_kafka::Producer;
 use weir_ledger::Scan;
-use weir_simulator::{PlantedBug, Simulation, check_seeds};
+use weir_simulator::{Limp, PlantedBug, Simulation, check_seeds};
 use weir_sql::views::{read_directory, view_sources};
 
 use crate::judge::lines;
@@ -215,4 +216,45 @@ fn a_source_without_a_start_can_be_read_again_from_where_the_job_first_found_its
         trial.upgrade(&ALL.replace("NOT NULL", "NOT NULL, note TEXT")).await.unwrap();
         assert_eq!(trial.view("total").await.unwrap(), ["10|100"]);
     });
+}
+
+/// Compaction has taken the only record of the later time from the middle of a topic that takes long to read.
+#[test]
+fn a_time_is_refused_for_one_compacted_record_however_far_before_its_offset() {
+    let story = async |simulation: Simulation| {
+        let trial =
+            Trial::start(&simulation, settings(), "CREATE SOURCE others (id BIGINT) WITH (topic = 'others')").await;
+        trial.cluster.log().create_topic("events", 1).await.unwrap();
+        let time_ms = pause(&simulation).await;
+        let producer = Producer::new(trial.cluster.log(), Default::default(), &["events"], |_| {}).await.unwrap();
+        for number in 0..200_u8 {
+            let (key, late_ms) = if number == 100 { (101, 1) } else { (number, -1) };
+            let value = Vec::from_iter((0..12_500).flat_map(|_| simulation.number(0..=u64::MAX - 1).to_le_bytes()));
+            producer
+                .send_to(producer.topic("events").unwrap(), 0, time_ms + late_ms, Some(&[key]), Some(&value), 0)
+                .await;
+        }
+        producer.flush().await.unwrap();
+        let (meta, name) = (trial.cluster.tool().meta, String::from("events"));
+        let set_policy = async |policy: &str| {
+            let changes = [("cleanup.policy".into(), Some(policy.into()))].into();
+            meta.execute(ConfigureTopic { name: name.clone(), changes, is_trial: false }).await.unwrap();
+        };
+        set_policy("compact").await;
+        simulation.sleep(Duration::from_secs(400)).await;
+        trial.until("it is compacted", async || meta.query(CompactedEnds(name.clone())).await == [200]).await;
+        set_policy("delete").await;
+
+        let job = later("a", &at(time_ms));
+        for (bandwidth, words) in
+            [(4 << 20, "compaction has removed offset 100"), (300 << 10, "start_offsets = '0:200'")]
+        {
+            let limp = Limp { bandwidth: Some(bandwidth), ..Limp::default() };
+            trial.cluster.machines().iter().for_each(|machine| machine.set_limp(limp));
+            let refusal = trial.upgrade(&job).await.expect_err("it lacks a record");
+            assert!(refusal.contains(words), "{refusal}");
+        }
+    };
+    check_seeds(0..1, story);
+    PlantedBug::new("start-trusts-a-compacted-topic", "it lacks a record").assert_caught(0..1, story);
 }

@@ -20,7 +20,7 @@ use super::gap_list::GapList;
 
 /// About so many for a topic's past, and as many for the rest. Each takes some 25 bytes in every checkpoint.
 const BLOCKS: usize = 1024;
-const PARTITIONS_AT_ONCE: usize = 16;
+pub(super) const PARTITIONS_AT_ONCE: usize = 16;
 
 /// A first offset, an end, and how many offsets between them have no record. Those outside all blocks have one.
 type Block = (i64, i64, i64);

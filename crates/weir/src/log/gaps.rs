@@ -7,15 +7,16 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use anyhow::Result;
-use futures::FutureExt;
 use futures::future::LocalBoxFuture;
+use futures::{FutureExt, StreamExt, TryStreamExt, stream};
 use weir_catalog::incarnations::ListGaps;
+use weir_catalog::log::CompactedEnds;
 use weir_engine::{compacted_part, drop_option};
 use weir_kafka::{Consumer, Fetched};
 use weir_meta::Meta;
 
 use super::Topic;
-use super::census::Recount;
+use super::census::{PARTITIONS_AT_ONCE, Recount};
 
 /// For how long an upgrade's check reads a topic that may be set to be compacted.
 const LONG_LOOK: Duration = Duration::from_secs(10);
@@ -44,6 +45,13 @@ impl fmt::Display for Compacted {
 }
 
 impl std::error::Error for Compacted {}
+
+/// Where a search that ended with this `outcome` has found one.
+fn first_gap(outcome: Result<()>) -> Result<Option<(u32, i64)>> {
+    outcome
+        .map(|()| None)
+        .or_else(|error| error.downcast().map(|Compacted { partition, offset, .. }| Some((partition, offset))))
+}
 
 pub(super) struct Gaps {
     pub topic: String,
@@ -81,10 +89,32 @@ impl<Decode> Topic<Decode> {
     /// The partition and the offset of a record after `offsets` that compaction has removed, if a trial finds one.
     #[doc(hidden)]
     pub async fn find_gap(&self, offsets: &BTreeMap<u32, i64>) -> Result<Option<(u32, i64)>> {
-        match self.read_on_trial(offsets).await {
-            Ok(()) => Ok(None),
-            Err(error) => error.downcast().map(|Compacted { partition, offset, .. }| Some((partition, offset))),
-        }
+        first_gap(self.read_on_trial(offsets).await)
+    }
+
+    /// The same for a record before `ends`. This misses none, however long it takes. It needs cluster version 3.
+    #[doc(hidden)]
+    pub async fn find_gap_before(&self, ends: &BTreeMap<u32, i64>) -> Result<Option<(u32, i64)>> {
+        let Some(gaps) = self.gaps(BTreeMap::new()) else { return Ok(None) };
+        let compacted = match &self.catalog {
+            Some(catalog) => catalog.query(CompactedEnds(self.name.clone())).await,
+            None => Vec::new(),
+        };
+        let searches = stream::iter(self.earliest().await?).map(async |(partition, mut offset)| {
+            let start = self.locate(&[(partition, offset)].into());
+            let end =
+                ends.get(&partition).map_or(0, |&end| compacted.get(partition as usize).map_or(end, |&it| it.min(end)));
+            let mut consumer = Consumer::new(&self.client, self.consumer_settings(), start);
+            while offset < end {
+                let fetched = consumer.next().await?;
+                if let Some(verdict) = gaps.check(partition, &fetched) {
+                    verdict.await?;
+                }
+                offset = fetched.next_offset;
+            }
+            Ok(())
+        });
+        first_gap(searches.buffer_unordered(PARTITIONS_AT_ONCE).try_collect().await)
     }
 
     /// Whether it has every record that it ever had. A trial may miss a gap, so a topic that is being compacted never has.

@@ -49,6 +49,9 @@ pub(super) struct Segments {
     /// See [`CountCompactions`].
     #[serde(default)]
     compactions: u64,
+    /// Their end when the cluster's version became 3. Version 1 did not note a compaction that it never finished.
+    #[serde(default)]
+    unnoted_end: i64,
 }
 
 impl Segments {
@@ -86,6 +89,19 @@ impl Query for CountCompactions {
         let ids = self.0.map_or(0..log.partitions.len() as u32, |id| id.0..id.0.saturating_add(1));
         let count = |id: u32| Some((PartitionId(id), log.partitions.get(id as usize)?.segments.compactions));
         ids.filter_map(count).filter(|(_, count)| *count > 0).collect()
+    }
+}
+
+/// Asks, for each partition of a topic, for an offset from which on compaction has removed no record.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct CompactedEnds(pub String);
+
+impl Query for CompactedEnds {
+    type Reply = Vec<i64>;
+
+    fn answer(&self, Catalog { log, .. }: &Catalog) -> Vec<i64> {
+        let ids = log.layout.topics.get(&self.0).into_iter().flat_map(|topic| topic.ids());
+        ids.map(|id| &log.partitions[id.0 as usize].segments).map(|it| it.sifted_end().max(it.unnoted_end)).collect()
     }
 }
 
@@ -175,6 +191,11 @@ impl Query for DueCopies {
 }
 
 impl Log {
+    /// Notes which records may have been compacted before cluster version 3, which begins now.
+    pub(crate) fn note_earlier_segments(&mut self) {
+        self.partitions.iter_mut().for_each(|it| it.segments.unnoted_end = it.segments.end);
+    }
+
     /// Those of the topics that have settings of their own.
     pub(super) fn configured_partitions(&self) -> impl Iterator<Item = (&String, &TopicConfig, PartitionId)> {
         let topics = self.layout.topics.iter().filter(|(_, topic)| !topic.config.0.is_empty());

@@ -131,6 +131,7 @@ impl Command for ChangePlan {
             plan.reason = self.0.to_string();
             if catalog.plan.version < ClusterVersion::THIRD && plan.version >= ClusterVersion::THIRD {
                 catalog.log.note_earlier_peaks(context.now_ms);
+                catalog.log.note_earlier_segments();
             }
             catalog.plan = plan;
             catalog.keep_order_for_sql();

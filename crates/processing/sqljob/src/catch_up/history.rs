@@ -2,6 +2,7 @@
 
 use std::collections::BTreeSet;
 use std::fmt;
+use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
 use weir::Partitions;
@@ -16,10 +17,15 @@ use super::duties::{Duties, Duty, Known};
 use super::{Kind, NO_PARTIAL_PAST, topics_feeding};
 use crate::starts::{self, ByPartition};
 
-/// A partition, and an offset in it.
+/// For how long the check looks for compacted records before a `start_at`. An upgrade waits a minute for all of it.
+const SEARCH_TIMEOUT: Duration = Duration::from_secs(20);
+
+/// With a partition, and an offset in it.
 enum Loss {
     Expired(u32, i64),
     Compacted(u32, i64),
+    /// Not all that lies before a `start_at` has been searched.
+    Unknown,
 }
 
 impl fmt::Display for Loss {
@@ -31,6 +37,10 @@ impl fmt::Display for Loss {
             Loss::Compacted(partition, offset) => {
                 write!(formatter, "compaction has removed offset {offset} of partition {partition}")
             }
+            Loss::Unknown => write!(
+                formatter,
+                "too many lie before the \"start_at\" to check that compaction has removed none of a later time"
+            ),
         }
     }
 }
@@ -86,14 +96,19 @@ impl Admission {
         // Only a source that is being filled takes the topic as it finds it. A later reader would get other rows.
         let may_lack = part.may_lack_compacted || source.allows_compaction && duties.parts[place].is_behind;
         let compacted = |(partition, offset)| Loss::Compacted(partition, offset);
-        loss = loss.or(found.as_ref().and_then(|it| it.gap).map(compacted));
+        if let (None, Some(found)) = (&loss, &found) {
+            loss = match self.environment.host.timeout(SEARCH_TIMEOUT, starts::find_gap(&topic, source, found)).await {
+                Ok(gap) => gap?.map(compacted),
+                Err(_) => Some(Loss::Unknown),
+            };
+        }
         if loss.is_none() && !may_lack && !beginnings.is_empty() {
             loss = topic.find_gap(&beginnings).await?.map(compacted);
         }
         let Some(loss) = loss else { return Ok(()) };
         let other = match loss {
-            Loss::Expired(..) => {
-                Source { start: Some(Start::Offsets(found.map_or(beginnings, |it| it.offsets))), ..source.clone() }
+            Loss::Expired(..) | Loss::Unknown => {
+                Source { start: Some(Start::Offsets(found.unwrap_or(beginnings))), ..source.clone() }
             }
             Loss::Compacted(..) if !source.allows_compaction => Source { allows_compaction: true, ..source.clone() },
             Loss::Compacted(..) => Source { start: Some(Start::Offsets(ends)), ..source.clone() },
