@@ -7,10 +7,10 @@ from .jobs import Job, topic_of
 from .topics import Topic
 
 
-def has_lost(job: Job, name: str, topic: Topic) -> bool:
+def has_lost(job: Job, name: str, topic: Topic, knows_times: bool) -> bool:
     """Whether a source of the topic `name` needs a record that is gone, or cannot know that it does not."""
     starts = [source.start for it, source in job.sources.items() if topic_of(it) == name]
-    return any(topic.has_lost_from(start) for start in starts)
+    return any(topic.has_lost_from(start, knows_times) for start in starts)
 
 
 def needs_the_log(job: Job, last: Job) -> bool:

@@ -181,7 +181,10 @@ class Story:
             return any(any(map(int.__gt__, start, topic.ends())) for start in starts)
         if "earlier release" in refusal:
             return self.has_inherited and bool(topic.lost)
-        return has_lost(job, name, topic) and (self.has_inherited or needs_the_log(job, self.releases[-1].job))
+        # Neither Apache Kafka nor an earlier release keeps the times of records that are gone.
+        knows_times = not self.kafka and not self.has_inherited
+        needs_it = self.has_inherited or needs_the_log(job, self.releases[-1].job)
+        return needs_it and has_lost(job, name, topic, knows_times)
 
     def excuse(self, job: Job, drops: set[str]) -> frozenset[str]:
         """The views of the next `job` that may lack records. From 0.4.0 on, only those that it has found so do."""

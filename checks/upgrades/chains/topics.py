@@ -18,6 +18,8 @@ PARTITIONS = 2
 DELETE_TOPICS, DELETE_RECORDS, ALTER_SETTINGS = 20, 21, 44
 ALREADY_EXISTS, NOT_CONTROLLER = 36, 41
 PAUSE_S = 0.03
+# The log keeps 32 times apart, and kcat may make two batches of what it is given.
+FEW_SENDS = 16
 NUMBERS = itertools.count()
 
 
@@ -54,6 +56,8 @@ class Topic:
         self.partitions: list[list[Record]] = [[] for _ in range(PARTITIONS)]
         # The numbers of the records that it no longer has.
         self.lost: frozenset[int] = frozenset()
+        # By its number, a time that no record's timestamp exceeds.
+        self.sent_by: dict[int, datetime] = {}
         request = array([text(name) + pack("ihii", PARTITIONS, -1, 0, 0)]) + pack("ib", 30_000, 0)
         wait_until(f"{name} is made", lambda: self.manage(CREATE_TOPICS, 4, request) in (0, ALREADY_EXISTS))
         wait_until(f"{name} can be read", lambda: not consume(broker, name, "%o"))
@@ -82,11 +86,22 @@ class Topic:
             return tuple(max(offset - base, 0) for offset, base in zip(start, self.bases, strict=True))
         return self.pauses.get(start or "", (0,) * PARTITIONS)
 
-    def has_lost_from(self, start: tuple[int, ...] | str | None) -> bool:
-        """A record that is gone may have had any time."""
-        places = self.places(None if isinstance(start, str) else start)
+    def has_lost_from(self, start: tuple[int, ...] | str | None, knows_times: bool) -> bool:
+        """A record that is gone may have had any time, unless the log `knows_times`."""
+        if isinstance(start, str) and knows_times and self.is_just_after_a_loss(datetime.fromisoformat(start)):
+            return True
+        places = self.places(None if isinstance(start, str) and not knows_times else start)
         needed = (it for records, place in zip(self.partitions, places, strict=True) for it in records[place:])
         return any(it.number in self.lost for it in needed)
+
+    def is_just_after_a_loss(self, start: datetime) -> bool:
+        """Weir's log knows a lost record's time to a fifteenth of its partition's, and exactly for few batches."""
+        for records in self.partitions:
+            times = [self.sent_by[it.number] for it in records]
+            lost = [self.sent_by[it.number] for it in records if it.number in self.lost]
+            if lost and len(set(times)) > FEW_SENDS and start <= lost[-1] + (times[-1] - times[0]) / 15:
+                return True
+        return False
 
     def ends(self) -> tuple[int, ...]:
         return tuple(map(len, self.partitions))
@@ -95,6 +110,7 @@ class Topic:
         lines = "".join(record.line() for record in records)
         kcat(self.broker, self.name, "-P", "-K|", f"-p{partition}", "-X", "enable.idempotence=true", lines=lines)
         self.partitions[partition] += records
+        self.sent_by |= dict.fromkeys((it.number for it in records), datetime.now(UTC))
 
     def send_some(self, chance: Random, scatters_keys: bool) -> None:
         """Among them are deletions, repeats and fractions, which only some sources take."""
