@@ -169,11 +169,6 @@ pub(crate) fn sink_part(name: &str) -> String {
     format!("{SINK}{name}")
 }
 
-/// What an upgrade calls the undecided transactions that the sink `name` may have when it is dropped.
-pub(crate) fn transactions_part(name: &str) -> String {
-    format!("transactions of {name}")
-}
-
 /// The name of the state that says how far in event time the source `name` has come.
 pub(crate) fn watermarks_part(name: &str) -> String {
     format!("{name}/watermarks")
@@ -182,33 +177,6 @@ pub(crate) fn watermarks_part(name: &str) -> String {
 /// The name under which a worker is told the [added fields](Layout::added_fields) of the state `name`. No checkpoint has it.
 pub(crate) fn added_fields_part(name: &str) -> String {
     format!("\0fields added to {name}")
-}
-
-/// What an upgrade calls the records that expired while the job did without the source `name`.
-pub fn expired_part(name: &str) -> String {
-    format!("expired records of {name}")
-}
-
-/// What an upgrade calls the records of the source `name` that compaction has removed, though the job needs them.
-pub fn compacted_part(name: &str) -> String {
-    format!("compacted records of {name}")
-}
-
-/// What an upgrade calls the proof that the returning source `name` is the one that the job has read.
-pub(crate) fn identity_part(name: &str) -> String {
-    format!("identity of {name}")
-}
-
-/// What an upgrade calls the input that the source `name` had, when another has taken its place.
-pub(crate) fn former_part(name: &str) -> String {
-    format!("former input of {name}")
-}
-
-/// What an upgrade calls the proof that a partition of the source `name` still has what was read before `offset`.
-///
-/// It names the offset, so that giving it up excuses nothing that happens once the job has read on.
-pub(crate) fn fingerprint_part(name: &str, partition: u32, offset: i64) -> String {
-    format!("fingerprint of {name}, partition {partition}, offset {offset}")
 }
 
 impl StateLayout {

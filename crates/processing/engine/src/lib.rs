@@ -24,6 +24,7 @@ mod resuming;
 mod settings;
 pub mod stored;
 mod time;
+mod waiver;
 mod worker;
 
 #[doc(hidden)]
@@ -34,7 +35,7 @@ pub use coordinator::coordinate;
 pub use exchange::QueueBound;
 pub use formats::show_formats;
 #[doc(hidden)]
-pub use layout::{compacted_part, drop_option, dropped_name, expired_part};
+pub use layout::{drop_option, dropped_name};
 pub use pipeline::{
     Appended, Archive, Broadcast, Commit, Current, Destination, Edition, Either, Emitter, Entries, HeapSize, Interrupt,
     Job, Keyed, Operator, OrderedMap, Output, Partitions, Pipeline, Reader, Recovery, Replica, Setup, SideOutput, Sink,
@@ -46,6 +47,8 @@ pub use pipeline::{BatchOperator, BatchOutput, BatchSetup, Common, Keys, Maps, N
 pub use settings::CarrierSlot;
 pub use settings::{Environment, ProgramId, Settings};
 pub use time::{Arrival, Expiring, Rejected, Timed, Timers, Watermarks, Window, Windows};
+#[doc(hidden)]
+pub use waiver::Waiver;
 pub use weir_catalog::log::Hazard;
 #[doc(hidden)]
 pub use weir_state::derived;

@@ -13,8 +13,7 @@ use anyhow::{Context, Result, ensure};
 use weir_catalog::job::Program;
 
 use crate::checkpoint::{FormerSource, Identities, Manifest, Offsets};
-use crate::layout::{compacted_part, drop_option, expired_part, fingerprint_part, former_part, identity_part};
-use crate::{Edition, Partitions};
+use crate::{Edition, Partitions, Waiver};
 
 type ByPartition = BTreeMap<u32, i64>;
 
@@ -164,7 +163,7 @@ impl Resuming<'_> {
         for (partition, offset) in &offsets {
             ensure!(ends.get(partition).is_none_or(|end| end >= offset), self.lost(*partition, *offset));
         }
-        match self.drops.contains(&compacted_part(self.name)) || self.source.allows_compaction() {
+        match Waiver::Compacted(self.name).is_in(self.drops) || self.source.allows_compaction() {
             true => Ok(()),
             false => self.source.look_for_gaps(&offsets).await,
         }
@@ -196,7 +195,7 @@ impl Resuming<'_> {
         let offsets = &checkpoint.offsets[name];
         if let Some(fingerprints) = checkpoint.fingerprints.get_mut(name) {
             for (&partition, &offset) in offsets {
-                if drops.contains(&fingerprint_part(name, partition, offset)) {
+                if Waiver::Fingerprint(name, partition, offset).is_in(drops) {
                     tracing::warn!("partition {partition} of `{name}` is read from {offset} without proof");
                     let rest = fingerprints.remove(&partition).and_then(|it| source.without_proof(&it));
                     fingerprints.extend(rest.map(|rest| (partition, rest)));
@@ -205,7 +204,7 @@ impl Resuming<'_> {
         }
         let takes_what_is_left = !was_read || is_added && source.allows_compaction();
         let mut excused =
-            match source.can_be_compacted() && (takes_what_is_left || drops.contains(&compacted_part(name))) {
+            match source.can_be_compacted() && (takes_what_is_left || Waiver::Compacted(name).is_in(drops)) {
                 true => source.ends(offsets).await.with_context(|| self.failure())?,
                 false => excused_ends(&checkpoint.identities, name),
             };
@@ -213,7 +212,7 @@ impl Resuming<'_> {
             *end = source.first_insisted(&starts, partition).min(*end);
         }
         checkpoint.excuse(name, excused);
-        if source.can_replay() && drops.contains(&expired_part(name)) {
+        if source.can_replay() && Waiver::Expired(name).is_in(drops) {
             let starts = source.would_start().await.with_context(|| self.failure())?;
             write_offsets(&mut checkpoint.identities, start_note(name), starts.into_iter());
         }
@@ -228,7 +227,7 @@ impl Resuming<'_> {
         let (former, offsets) = (checkpoint.identities.remove(&census_note(name)), &checkpoint.offsets[name]);
         let census = if !was_read {
             None
-        } else if drops.contains(&compacted_part(name)) {
+        } else if Waiver::Compacted(name).is_in(drops) {
             source.take_census(offsets, source.can_replay()).await.with_context(|| self.failure())?
         } else {
             let is_replaying = checkpoint.fingerprints.get(name).into_iter().flatten().any(|(partition, kept)| {
@@ -301,10 +300,10 @@ impl Resuming<'_> {
                 (Some(edition), None) => self.is_unnoted_edition(&edition, &former.offsets)?,
             };
         ensure!(
-            is_same || drops.contains(&former_part(name)),
+            is_same || Waiver::FormerInput(name).is_in(drops),
             "the source `{name}` is not the one that the job read before it was dropped, so the job would read it from \
              its beginning. If it holds no record that the job has counted, use `weir upgrade {}`",
-            drop_option(&former_part(name))
+            Waiver::FormerInput(name).option()
         );
         Ok(is_same.then_some(former))
     }
@@ -316,16 +315,16 @@ impl Resuming<'_> {
         } else if edition.is_first || read.values().all(|&offset| offset == 0) {
             return Ok(true);
         }
-        let (name, same, other) = (self.name, identity_part(self.name), former_part(self.name));
+        let (name, same, other) = (self.name, Waiver::Identity(self.name), Waiver::FormerInput(self.name));
         ensure!(
-            self.drops.contains(&same) != self.drops.contains(&other),
+            same.is_in(self.drops) != other.is_in(self.drops),
             "an earlier release of Weir last read the source `{name}`, and did not note which topic that was. If it has \
              not been deleted since, go on where the job stopped with `weir upgrade {}`. If it was made \
              anew, and holds no record that the job has counted, use `{}` instead",
-            drop_option(&same),
-            drop_option(&other)
+            same.option(),
+            other.option()
         );
-        Ok(self.drops.contains(&same))
+        Ok(same.is_in(self.drops))
     }
 
     /// Where to go on in an input that the job has `read` so far, and that now has these `oldest` records.
@@ -337,11 +336,11 @@ impl Resuming<'_> {
         for (partition, oldest) in &mut oldest {
             let unread = read.get(partition).copied().unwrap_or(0);
             ensure!(
-                unread >= *oldest || self.drops.contains(&expired_part(name)),
+                unread >= *oldest || Waiver::Expired(name).is_in(self.drops),
                 "offsets {unread} to {} of partition {partition} expired while the job did without the source \
                  `{name}`. To carry on without all such records, use `weir upgrade {}`",
                 *oldest - 1,
-                drop_option(&expired_part(name))
+                Waiver::Expired(name).option()
             );
             *oldest = unread.max(*oldest);
         }

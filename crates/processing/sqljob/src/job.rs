@@ -2,22 +2,21 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use anyhow::{Context, Result, anyhow, ensure};
+use anyhow::{Context, Result, anyhow, bail, ensure};
 use base64::prelude::{BASE64_STANDARD, Engine};
 use serde::{Deserialize, Serialize};
 use weir::Pipeline;
 use weir::ledger::{ColumnType, TableSchema};
 use weir_catalog::log::check_topic_name;
-use weir_engine::{compacted_part, expired_part};
+use weir_engine::Waiver;
 use weir_sql::views::{HIDDEN, StoredColumn, StoredView};
 use weir_views::{Plan, Relation, RelationKind, Role};
 
 use crate::catch_up::{NO_PARTIAL_PAST, whole_parts};
 use crate::order::{Order, keyed_topics};
-use crate::order_trial::KNOWN_ORDER_OF;
 use crate::provenance;
 use crate::rejects::REJECTS;
-use crate::reserve::{FormerJob, Reserve, WAY_BACK};
+use crate::reserve::{FormerJob, Reserve};
 
 /// Begins a stored job. The plan inside has a version of its own.
 const HEADING: &str = "weir-sql-1:";
@@ -29,10 +28,6 @@ const MOST_STORED_BYTES: usize = 120 << 10;
 const MOST_EXCHANGES_IN_A_ROW: usize = 200;
 /// That of the job with which a cluster starts.
 pub(crate) const FIRST_RELEASE: u64 = 1;
-/// Followed by a topic, it is what an upgrade drops in order to give that to a sink again.
-pub(crate) const EARLIER_RECORDS_OF: &str = "earlier records of ";
-/// What 0.3.0 let a changed source on Apache Kafka drop.
-const REUSED_IDS_OF: &str = "reused ids of ";
 
 /// A job in SQL that has been planned, and can run.
 #[derive(Clone, Serialize, Deserialize)]
@@ -131,30 +126,31 @@ impl SqlJob {
             Some(previous) => nodes(&self)?.is_subset(&nodes(previous)?) && self.names_made == previous.names_made,
             None => false,
         };
-        for name in drops {
-            ensure!(
-                !name.starts_with(&expired_part("")) && !name.starts_with(REUSED_IDS_OF),
-                "`--drop '{name}'` would let views lack records, and nothing would show that. Leave it out. \
-                 {NO_PARTIAL_PAST}"
-            );
-            ensure!(
-                !name.starts_with(&compacted_part("")) || adds_nothing,
-                "`--drop '{name}'` is only for a job that has stopped at such records, and with the file that it runs. \
-                 New and changed views cannot do without them. {NO_PARTIAL_PAST}"
-            );
+        let mut partial_topics = BTreeSet::new();
+        for waiver in drops.iter().filter_map(|drop| Waiver::of_records(drop)) {
+            match waiver {
+                Waiver::Expired(_) | Waiver::ReusedIds(_) => bail!(
+                    "`{}` would let views lack records, and nothing would show that. Leave it out. {NO_PARTIAL_PAST}",
+                    waiver.option()
+                ),
+                Waiver::Compacted(_) => ensure!(
+                    adds_nothing,
+                    "`{}` is only for a job that has stopped at such records, and with the file that it runs. New and \
+                     changed views cannot do without them. {NO_PARTIAL_PAST}",
+                    waiver.option()
+                ),
+                _ => _ = partial_topics.insert(waiver.to_string()),
+            }
         }
         for topic in self.sinks.intersection(&self.former_sinks) {
             ensure!(
-                drops.contains(&format!("{EARLIER_RECORDS_OF}{topic}")),
+                Waiver::EarlierRecords(topic).is_in(drops),
                 "a sink that was removed has written to the topic '{topic}', and a new one would not delete the rows \
-                 that have gone since. Use another topic, or delete this one and give \
-                 `--drop '{EARLIER_RECORDS_OF}{topic}'`"
+                 that have gone since. Use another topic, or delete this one and give `{}`",
+                Waiver::EarlierRecords(topic).option()
             );
         }
-        let former_sinks = &self.former_sinks - &self.sinks;
-        let kinds = [EARLIER_RECORDS_OF, KNOWN_ORDER_OF];
-        let noted = drops.iter().filter(|name| kinds.iter().any(|kind| name.starts_with(kind))).cloned();
-        Ok(SqlJob { partial_topics: noted.collect(), former_sinks, ..self })
+        Ok(SqlJob { partial_topics, former_sinks: &self.former_sinks - &self.sinks, ..self })
     }
 
     /// Has it keep a way back to the `previous` job, unless the upgrade `drops` that. It then needs cluster version 2.
@@ -163,7 +159,7 @@ impl SqlJob {
     pub fn inheriting(mut self, previous: &SqlJob, parts: Option<&str>, drops: &BTreeSet<String>) -> Result<SqlJob> {
         let (old, new, whole) = (previous.read()?, self.read()?, parts.map(whole_parts).transpose()?);
         let mut reserve = previous.inheritance.reserve.hand_on((&old.0, &old.1), (&new.0, &new.1), whole.as_ref())?;
-        reserve.jobs.retain(|_| !drops.contains(WAY_BACK));
+        reserve.jobs.retain(|_| !Waiver::WayBack.is_in(drops));
         let keyed_topics = &previous.inheritance.keyed_topics | &keyed_topics(&old.0);
         self.inheritance = Inheritance { reserve, keyed_topics };
         // It may have taken over states.
@@ -171,7 +167,8 @@ impl SqlJob {
         ensure!(
             self.store().len() <= MOST_STORED_BYTES,
             "the plan is too large to keep the old views until the changed ones have caught up. Change fewer at once, \
-             or do without the old ones with `--drop '{WAY_BACK}'`"
+             or do without the old ones with `{}`",
+            Waiver::WayBack.option()
         );
         Ok(self)
     }

@@ -16,8 +16,6 @@ use crate::order::{Order, stamped_position};
 use crate::source::About;
 use crate::starts::{first_offset, look_up};
 
-/// Followed by a topic, it is what an upgrade drops in order to do without this trial.
-pub(crate) const KNOWN_ORDER_OF: &str = "known order of ";
 const PATIENCE: Duration = Duration::from_secs(10);
 /// The trial keeps its rows in memory.
 const MOST_BYTES: usize = 256 << 20;

@@ -15,9 +15,6 @@ use weir_views::{Plan, Relation, RelationKind, Role};
 use crate::catch_up::name_of;
 use crate::job::{Output, outputs, release_in};
 
-/// What an upgrade drops in order to keep no reserve.
-pub(crate) const WAY_BACK: &str = "way back";
-
 #[derive(Clone, Default, PartialEq, Serialize, Deserialize, Data)]
 pub(crate) struct Reserve {
     /// Oldest first.

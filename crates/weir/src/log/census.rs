@@ -12,7 +12,7 @@ use std::rc::Rc;
 use anyhow::{Result, anyhow, ensure};
 use futures::future::LocalBoxFuture;
 use futures::{FutureExt, StreamExt, TryStreamExt, stream};
-use weir_engine::{compacted_part, drop_option};
+use weir_engine::Waiver;
 use weir_kafka::{Client, Consumer, ConsumerSettings, Fetched, Position, TopicPartition};
 
 use super::Topic;
@@ -111,7 +111,7 @@ impl Recount {
                     anyhow!(
                         "in partition {partition} of the topic `{topic}`, {error:#}. To carry on without all that is \
                          gone by now, give `weir upgrade` the option `{}` again",
-                        drop_option(&compacted_part(topic))
+                        Waiver::Compacted(topic).option()
                     )
                 })?;
             }

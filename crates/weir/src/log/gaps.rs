@@ -11,7 +11,7 @@ use futures::future::LocalBoxFuture;
 use futures::{FutureExt, StreamExt, TryStreamExt, stream};
 use weir_catalog::incarnations::ListGaps;
 use weir_catalog::log::CompactedEnds;
-use weir_engine::{compacted_part, drop_option};
+use weir_engine::Waiver;
 use weir_kafka::{Consumer, Fetched};
 use weir_meta::Meta;
 
@@ -39,7 +39,7 @@ impl fmt::Display for Compacted {
             "compaction has removed offset {offset} of partition {partition} from the topic `{topic}`, and the job \
              needs that record. Nothing was skipped. To carry on without all such records, give `weir upgrade` the \
              option `{}`",
-            drop_option(&compacted_part(topic))
+            Waiver::Compacted(topic).option()
         )
     }
 }

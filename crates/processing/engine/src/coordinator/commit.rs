@@ -25,7 +25,7 @@ use super::machine::Event;
 use super::objects::Objects;
 use crate::checkpoint::{Manifest, Offsets};
 use crate::dataflow::Outline;
-use crate::layout::{Layout, drop_option, transactions_part};
+use crate::layout::Layout;
 use crate::stored::misfit;
 use crate::{Commit, Environment, Recovery, Sink, Skip};
 
@@ -168,9 +168,9 @@ impl Committer {
                 continue;
             }
             // It is owed no epoch, and has never worked in this program. Only a person can tell whether it ever will.
-            let part = transactions_part(name);
-            if !meta.query(JobRelease).await.next.is_some_and(|next| next.drops.contains(&part)) {
-                let advice = format!("If this program cannot do that, upgrade again with `{}`", drop_option(&part));
+            let waiver = crate::Waiver::Transactions(name);
+            if !meta.query(JobRelease).await.next.is_some_and(|next| waiver.is_in(&next.drops)) {
+                let advice = format!("If this program cannot do that, upgrade again with `{}`", waiver.option());
                 close.await.with_context(|| format!("{waits}. {advice}, and abort those by hand"))?;
             } else if !matches!(host.timeout(CLOSING_PATIENCE, close).await, Ok(Ok(()))) {
                 tracing::warn!("the sink `{name}` may be left with pre-committed transactions: abort them by hand");

@@ -6,8 +6,9 @@
 use std::collections::BTreeSet;
 
 use super::Position;
+use crate::Waiver;
 use crate::checkpoint::FormerSources;
-use crate::layout::{Layout, drop_option};
+use crate::layout::Layout;
 
 /// What a checkpoint knows of earlier programs than the one that took it.
 #[derive(Clone, Copy)]
@@ -46,11 +47,11 @@ impl Past<'_> {
         });
 
         let refusal = |(name, problem): (&String, String)| {
-            let past = format!("past of {name}");
-            (!drops.contains(&past)).then(|| {
+            let past = Waiver::Past(name);
+            (!past.is_in(drops)).then(|| {
                 format!(
                     "{problem}: run this program in a new cluster, from the beginning of its input. Or have it leave out \
-                     the results that begin before the upgrade, and say so with `weir upgrade {}`", drop_option(&past)
+                     the results that begin before the upgrade, and say so with `weir upgrade {}`", past.option()
                 )
             })
         };

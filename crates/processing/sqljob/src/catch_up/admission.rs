@@ -7,14 +7,13 @@ use anyhow::{Result, bail, ensure};
 use weir::{Environment, Partitions, Source};
 use weir_catalog::job::RunningTime;
 use weir_catalog::log::Survey;
-use weir_engine::{Offsets, Replays};
+use weir_engine::{Offsets, Replays, Waiver};
 use weir_views::{Plan, Role, Rules, Start};
 
 use super::duties::{Duties, Known};
 use super::{NO_PARTIAL_PAST, Part};
-use crate::job::EARLIER_RECORDS_OF;
 use crate::order::Order;
-use crate::order_trial::{self, KNOWN_ORDER_OF};
+use crate::order_trial;
 
 pub(super) struct Admission {
     pub environment: Environment,
@@ -63,9 +62,10 @@ impl Admission {
             let mut partitions = layout.topics.get(topic).into_iter().flat_map(|it| it.ids());
             ensure!(
                 partitions.all(|id| bounds[id.0 as usize].end == bounds[id.0 as usize].origin)
-                    || self.drops.contains(&format!("{EARLIER_RECORDS_OF}{topic}")),
+                    || Waiver::EarlierRecords(topic).is_in(&self.drops),
                 "the topic '{topic}' has been written to, and a new sink would not delete the rows that have gone since. \
-                 Use another topic, or give `--drop '{EARLIER_RECORDS_OF}{topic}'`"
+                 Use another topic, or give `{}`",
+                Waiver::EarlierRecords(topic).option()
             );
         }
         Ok(())
@@ -96,7 +96,7 @@ impl Admission {
         let topic = self.parts[source].topic().expect("only a source replays");
         // What the job has seen of Apache Kafka's order is in a state that only its workers read.
         let may_be_known = self.order == Order::Sightings && self.once_keyed.contains(topic);
-        if self.order == Order::Arrival || may_be_known || self.drops.contains(&format!("{KNOWN_ORDER_OF}{topic}")) {
+        if self.order == Order::Arrival || may_be_known || Waiver::KnownOrder(topic).is_in(&self.drops) {
             return Ok(());
         }
         let (environment, starts) = (&self.environment, self.starts[topic].clone());
@@ -104,9 +104,10 @@ impl Admission {
             None => Ok(()),
             Some(conflict) => bail!(
                 "the views of a changed source would fail, for the key {} and perhaps for others: {}. Leave the source \
-                 as it was. Or give `--drop '{KNOWN_ORDER_OF}{topic}'`, and send such rows again afterwards",
+                 as it was. Or give `{}`, and send such rows again afterwards",
                 conflict.row,
-                conflict.error
+                conflict.error,
+                Waiver::KnownOrder(topic).option()
             ),
         }
     }

@@ -21,7 +21,7 @@ use std::rc::Rc;
 
 use anyhow::Result;
 use weir::Pipeline;
-use weir_engine::{Common, compacted_part};
+use weir_engine::{Common, Waiver};
 use weir_runtime::faults::planted;
 use weir_runtime::version::ClusterVersion;
 use weir_views::{Changes, Node, Provenance, Role};
@@ -132,7 +132,7 @@ impl CatchUp {
             name: name_of(node),
             inputs: node.inputs.clone(),
             may_lack_expired: matches!(node.role(), Role::Source(source) if partial_topics.contains(&source.topic)),
-            may_lack_compacted: matches!(node.role(), Role::Source(it) if partial_topics.contains(&compacted_part(&it.topic))),
+            may_lack_compacted: matches!(node.role(), Role::Source(it) if Waiver::Compacted(&it.topic).is_in(partial_topics)),
             view: None,
             is_former: place >= *own_nodes,
             is_on_trial: plan.relations.iter().any(|it| it.node == place && changed.contains(&it.name)),
