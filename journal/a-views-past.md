@@ -111,9 +111,8 @@ The mark is a statement of its own, since a view's stored hash covers all of its
    Store two programs. The first is the old plan with the new nodes and outputs as *hidden* parts, which `Reserve::beside` can lay out: they are like former parts, but catch up. A hidden output holds all its changes back, as one without an answer does, so the second program finds its state whole and fills its table in one epoch.
    Keep the second in `Release.staged`. Turn `EndReserve` into `SwitchStaged`: the workers already ask at just that moment, and its fence carries over. `weir upgrade --cancel` is an `Upgrade` to the old plan that clears `staged`. `weir upgrade` must then wait for the switch, or say that it is staged, and new names should still show as catching up.
    The reserve, `order_trial.rs` and the drops `way back` and `known order of` can go only when `weir raise-version` refuses while a reserve runs and version 2 is no longer run. Every check that expects a failing view after an upgrade changes too, which is why it was not begun.
-2. **A running reader that has lost records** still goes on by `--drop 'compacted records of TOPIC'`, and no table shows that. Give it a command that stores the partitions' ranges in the catalog, for `Resuming::enter_in` to read in place of the drop, in Rust as in SQL.
-   List them in `log_gaps`, but keep them apart from a restore's jumps: `Gaps::check` excuses those for every reader, so a backfill would pass them in silence.
+2. **A running reader that has lost records** [has its command now](skipping-lost-records.md).
 3. **A changed source could take over its predecessor's ids** (V160). It is refused now. `Duty::id_space` is the place: keep the old space if the id's columns and every `NOT NULL` and type are unchanged, and replay as a kept source does, through the old one's `repeats`.
-4. **Typed drops and errors.** No process matches on English here any more, but drops are still strings with prefixes, in the engine too. `earlier records of` could go by the topic's identity.
+4. **`earlier records of`** could go by the topic's identity.
 5. **`weir explain` could warn** of groups that no named view gives out, since only the very same query can use them once records have expired. A plain version would warn of nearly every join.
 6. **`copying.rs` and `may_lack_*`** serve only an upgrade that 0.3.0 planned with a drop. Delete them with cluster version 2.

@@ -3,6 +3,7 @@
 use std::cell::RefCell;
 use std::collections::BTreeMap;
 use std::convert::Infallible;
+use std::ops::Range;
 use std::rc::Rc;
 use std::time::Duration;
 
@@ -54,6 +55,13 @@ impl TestCluster {
         tool.settings.program.digest = Some(program.digest.clone());
         let check = async || check_fit(&tool, &job, &program.drops).await;
         Ok(stored::upgrade(&tool.meta, &program, check).await?.1)
+    }
+
+    /// Does what `weir skip-lost` does, and gives the offsets that the job has skipped in each partition of `source`.
+    pub async fn skip_lost(&self, source: &str) -> BTreeMap<u32, Range<i64>> {
+        let gaps =
+            self.simulation.within(PATIENCE, "the job goes on", stored::skip_lost(&self.base.meta, source)).await;
+        gaps.into_iter().map(|gap| (gap.partition as u32, gap.first_offset..gap.next_offset)).collect()
     }
 
     /// Does what `weir savepoint take` does, and gives the savepoint's epoch.

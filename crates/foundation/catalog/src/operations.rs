@@ -311,6 +311,8 @@ commands! {
     job::DeleteSavepoint = 45,
     job::WriteDiary = 46,
     job::MarkIdle = 72,
+    job::SkipLost = 821 since 3,
+    job::NoteLost = 822 since 3,
 
     // Objects.
     extents::AllocateObject = 47,
@@ -421,6 +423,7 @@ queries! {
     job::JobState = 25,
     job::ImportState = 26,
     job::JobRelease = 27,
+    job::ReadLostRecords = 823 since 3,
     job::SinksToClose = 28,
     job::LastOpened = 29,
     job::LatestCheckpoint = 30,

@@ -1,4 +1,4 @@
-//! `weir upgrade`, `weir savepoint` and `weir lookup`.
+//! `weir upgrade`, `weir skip-lost`, `weir savepoint` and `weir lookup`.
 
 use std::collections::BTreeMap;
 use std::path::{Path, PathBuf, absolute};
@@ -54,6 +54,28 @@ impl Upgrade {
         let epoch =
             first_epoch.context("the job is upgraded, but has completed no checkpoint since: see `weir status`")?;
         Ok(say!("The job is upgraded, and has completed {epoch}.")?)
+    }
+}
+
+#[derive(Args)]
+pub struct SkipLost {
+    #[command(flatten)]
+    target: Target,
+    /// The source. That of a topic has the topic's name, in a job in SQL too
+    source: String,
+}
+
+impl SkipLost {
+    pub fn run(self) -> Result<()> {
+        let gaps: Vec<job::LogGap> = self.target.client()?.post("/api/skip-lost", &json!({ "name": self.source }))?;
+        ensure!(!gaps.is_empty(), "the job has no source `{}` that has lost records, and skips none", self.source);
+        for job::LogGap { partition, first_offset: first, next_offset: next, epoch, .. } in gaps {
+            say!(
+                "From {epoch} on, the job lacks what is gone of offsets {first} to {} of partition {partition}.",
+                next - 1
+            )?;
+        }
+        Ok(say!("The table log_gaps lists this.")?)
     }
 }
 

@@ -64,6 +64,8 @@ enum Command {
     Lookup(job::Lookup),
     /// Let the watermark go on without partitions that hold it back. See docs/event-time.md.
     Idle(idle::Idle),
+    /// Let a job that has stopped go on without records that have expired or were compacted. See docs/kafka.md.
+    SkipLost(job::SkipLost),
     /// Copy a running cluster to a folder or a bucket, or what that still lacks. See docs/backups.md.
     Backup(backup::Backup),
     /// Found a cluster from a backup, on any number of machines. On this computer, also start it.
@@ -155,6 +157,7 @@ fn run(command: Command) -> anyhow::Result<()> {
         Command::Epoch(epoch) => epoch.run(),
         Command::Lookup(lookup) => lookup.run(),
         Command::Idle(idle) => idle.run(),
+        Command::SkipLost(skip) => skip.run(),
         Command::Backup(backup) => backup.run(),
         Command::Restore(restore) => restore.run(),
         Command::Topic(topic) => topic.run(),

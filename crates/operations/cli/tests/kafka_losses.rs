@@ -81,8 +81,12 @@ fn a_new_view_never_passes_compacted_records_and_a_job_that_was_down_only_if_tol
     story.run("weir down --dir data; add 0 4 4 5; compacted_to 5; timeout 10 weir up --dir data || true");
     story.run("stops_with 'compaction has removed offset 4 of partition 0'");
     assert_eq!(story.run("ask 'SELECT sum FROM total'"), "8");
-    story.run("upgrade job.sql --drop 'compacted records of t'; wait_for 7");
+    let refusal = story.run("upgrade job.sql --drop 'compacted records of t' || true");
+    assert!(refusal.contains("run `weir skip-lost t`"), "{refusal}");
+    assert!(story.run("weir skip-lost --dir data t; wait_for 7").contains("offsets 4 to 4 of partition 0"));
     assert_eq!(story.run("ask 'SELECT sum FROM total'"), "17");
+    assert!(story.run("weir skip-lost --dir data t 2>&1 || true").contains("skips none"));
+    assert_eq!(story.run("ask 'SELECT topic, log_partition, first_offset, next_offset FROM log_gaps'"), "t|0|4|5");
 }
 
 #[test]
@@ -155,7 +159,7 @@ fn no_epoch_passes_a_record_that_is_compacted_in_the_block_of_the_census_that_th
         upgrade next.sql; weir down --dir data
         seq 60000 | sed "s/.*/&|{\"n\": 1}$(printf %1000s)/" | put; seq 1000000 | sed 's/.*/1|{"n": 0}/' | put
         zero a; compacted_to 60001; timeout 10 weir up --dir data || true; stops_with 'compaction has removed offset 0'
-        upgrade next.sql --drop 'compacted records of t'; zero 40000; zero b"#,
+        weir skip-lost --dir data t; zero 40000; zero b"#,
     );
     // If the job outruns the cleaner, it has all records.
     story.run(

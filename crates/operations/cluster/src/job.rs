@@ -15,6 +15,7 @@ use weir::ask::{Changes, Question};
 pub use weir::ask::{Found, Lookup};
 use weir::program::Vouched;
 use weir_catalog::backups::ReadClosure;
+pub use weir_catalog::incarnations::LogGap;
 use weir_catalog::intents::Intent;
 use weir_catalog::job::{
     DeleteSavepoint, Epoch, Generation, ImportProgress, ImportState, JobRelease, LatestCheckpoint, ListSavepoints,
@@ -25,9 +26,10 @@ use weir_catalog::ledger::Head;
 use weir_catalog::plan::ReadPlan;
 use weir_catalog::sessions::ListSessions;
 use weir_catalog::settings::Settings;
+use weir_catalog::versions::ListBuilds;
 use weir_engine::stored;
 use weir_meta::{Identity, Meta};
-use weir_runtime::version::Versions;
+use weir_runtime::version::{ClusterVersion, Versions};
 
 use crate::Machine;
 use crate::machine::{Site, sql};
@@ -40,6 +42,7 @@ pub(crate) const QUORUM_PATIENCE: Duration = Duration::from_secs(15);
 const COPYING_PATIENCE: Duration = Duration::from_secs(20);
 /// For a program's answer, and for a checkpoint.
 const PATIENCE: Duration = Duration::from_secs(60);
+const LONGEST_NAME: usize = 1024;
 const MOST_ENTRIES: usize = 10_000;
 
 /// What `weir upgrade` asks for.
@@ -209,6 +212,23 @@ pub(crate) async fn next_checkpoint(site: &Site) -> Result<Epoch> {
     let before = site.voters.query(LatestCheckpoint).await?;
     let (checkpoint, _) = site.voters.watch(LatestCheckpoint, &before).await?.context("checkpoints only follow")?;
     Ok(checkpoint.epoch)
+}
+
+/// Has the job go on without the records that its `source` has lost, and gives those.
+pub async fn skip_lost(site: &Site, intent: Option<Intent>, source: &str) -> Result<Vec<LogGap>> {
+    ensure!(source.len() <= LONGEST_NAME, "no source has so long a name");
+    let (version, program) = (query(site, ReadPlan).await?.version, query(site, ListBuilds).await?.program);
+    ensure!(
+        version >= ClusterVersion::THIRD && program.is_none_or(|build| build.newest >= ClusterVersion::THIRD),
+        "this needs `weir raise-version`, and a program that was built with Weir 0.4.0 or later. Nothing was changed"
+    );
+    let skip = async |meta: &Meta| {
+        let skipped = site.host.timeout(PATIENCE, stored::skip_lost(meta, source)).await;
+        skipped
+            .ok()
+            .context("the job has completed no checkpoint yet: see `weir status`. The first will list what it skips")
+    };
+    site.for_operator(intent, skip).await
 }
 
 /// The program that runs the job, and any that is about to.

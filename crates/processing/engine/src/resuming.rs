@@ -1,7 +1,7 @@
 //! Where a source goes on, and whether its input is still what the job takes it for.
 //!
 //! An input may have been replaced, cut or compacted since the job last read it. Each such loss has a name, and the job
-//! goes on only if an upgrade drops that.
+//! goes on only if an upgrade drops that, or an operator has it skip what is gone.
 //!
 //! This needs some *notes* in a checkpoint. They lie among its identities, which every release hands on untouched.
 
@@ -148,6 +148,25 @@ pub(crate) struct Resuming<'a> {
     pub source: &'a dyn Partitions,
     /// What the upgrade to that program gives up.
     pub drops: &'a BTreeSet<String>,
+    /// Whether an operator has let it go on without all that is gone.
+    pub skips_lost: bool,
+}
+
+/// By partition, from the first record that the job goes on without to just after the last.
+pub(crate) type Lost = BTreeMap<u32, Range<i64>>;
+
+/// What a reader misses that has `read` so far, and goes on at the `next` offsets.
+fn passed(read: &ByPartition, next: &ByPartition) -> Lost {
+    let ranges = next.iter().map(|(partition, &next)| (*partition, read.get(partition).copied().unwrap_or(0)..next));
+    ranges.filter(|(_, range)| !range.is_empty()).collect()
+}
+
+/// Has the source `name` go on in `partition` with no proof that it still has what was read.
+fn give_up_proof(checkpoint: &mut Manifest, name: &str, source: &dyn Partitions, partition: u32) {
+    if let Some(fingerprints) = checkpoint.fingerprints.get_mut(name) {
+        let rest = fingerprints.remove(&partition).and_then(|it| source.without_proof(&it));
+        fingerprints.extend(rest.map(|rest| (partition, rest)));
+    }
 }
 
 impl Resuming<'_> {
@@ -169,13 +188,14 @@ impl Resuming<'_> {
         }
     }
 
-    /// Gives `checkpoint` all that the source's readers need.
-    pub async fn enter_in(&self, checkpoint: &mut Manifest) -> Result<()> {
-        let Resuming { name, source, drops } = *self;
+    /// Gives `checkpoint` all that the source's readers need, and says which records they skip.
+    pub async fn enter_in(&self, checkpoint: &mut Manifest) -> Result<Lost> {
+        let Resuming { name, source, drops, .. } = *self;
         let identity = source.identity().await.with_context(|| self.failure())?;
         checkpoint.check_source(name, identity.as_ref())?;
         let (is_added, mut starts) = (!checkpoint.offsets.contains_key(name), starts(&checkpoint.identities, name));
-        let was_read = !is_added || self.add(checkpoint, identity, &mut starts).await?;
+        let lost = if is_added { self.add(checkpoint, identity, &mut starts).await? } else { Some(Lost::new()) };
+        let (was_read, mut lost) = (lost.is_some(), lost.unwrap_or_default());
         source.fix_starts(&mut starts, &checkpoint.offsets[name], false).await.with_context(|| self.failure())?;
         // A job that has stopped at records which are gone may have no use for them any more.
         let read = checkpoint.offsets[name].clone();
@@ -192,22 +212,21 @@ impl Resuming<'_> {
             checkpoint.identities.extend(source.edition().await.map(|edition| (edition_note(name), edition.id)));
         }
 
-        let offsets = &checkpoint.offsets[name];
-        if let Some(fingerprints) = checkpoint.fingerprints.get_mut(name) {
-            for (&partition, &offset) in offsets {
-                if Waiver::Fingerprint(name, partition, offset).is_in(drops) {
-                    tracing::warn!("partition {partition} of `{name}` is read from {offset} without proof");
-                    let rest = fingerprints.remove(&partition).and_then(|it| source.without_proof(&it));
-                    fingerprints.extend(rest.map(|rest| (partition, rest)));
-                }
+        if self.skips_lost {
+            lost.extend(self.skip_expired(checkpoint).await?);
+        }
+        let offsets = &checkpoint.offsets[name].clone();
+        for (&partition, &offset) in offsets {
+            if Waiver::Fingerprint(name, partition, offset).is_in(drops) {
+                tracing::warn!("partition {partition} of `{name}` is read from {offset} without proof");
+                give_up_proof(checkpoint, name, source, partition);
             }
         }
         let takes_what_is_left = !was_read || is_added && source.allows_compaction();
-        let mut excused =
-            match source.can_be_compacted() && (takes_what_is_left || Waiver::Compacted(name).is_in(drops)) {
-                true => source.ends(offsets).await.with_context(|| self.failure())?,
-                false => excused_ends(&checkpoint.identities, name),
-            };
+        let mut excused = match source.can_be_compacted() && (takes_what_is_left || self.skips_compacted()) {
+            true => source.ends(offsets).await.with_context(|| self.failure())?,
+            false => excused_ends(&checkpoint.identities, name),
+        };
         for (&partition, end) in excused.iter_mut().filter(|_| takes_what_is_left) {
             *end = source.first_insisted(&starts, partition).min(*end);
         }
@@ -218,16 +237,38 @@ impl Resuming<'_> {
         }
         checkpoint.identities.remove(&resumption_note(name));
         checkpoint.identities.extend((was_read && source.can_replay()).then(|| (resumption_note(name), String::new())));
-        self.renew_census(checkpoint, was_read).await
+        self.renew_census(checkpoint, was_read).await?;
+        if was_read && self.skips_compacted() {
+            let census = checkpoint.identities.get(&census_note(name)).map(String::as_str);
+            for (partition, gaps) in source.span_gaps(offsets, census).await.with_context(|| self.failure())? {
+                lost.entry(partition).or_insert(gaps.clone()).end = gaps.end;
+            }
+        }
+        Ok(lost)
+    }
+
+    fn skips_compacted(&self) -> bool {
+        self.skips_lost || Waiver::Compacted(self.name).is_in(self.drops)
+    }
+
+    /// Moves the source past the records that have expired before the job has read them.
+    async fn skip_expired(&self, checkpoint: &mut Manifest) -> Result<Lost> {
+        let oldest = self.source.would_start().await.with_context(|| self.failure())?;
+        let lost = passed(&checkpoint.offsets[self.name], &oldest);
+        for (&partition, range) in &lost {
+            checkpoint.offsets.entry(self.name.to_owned()).or_default().insert(partition, range.end);
+            give_up_proof(checkpoint, self.name, self.source, partition);
+        }
+        Ok(lost)
     }
 
     /// Takes one for a drop of compacted records, and keeps that for as long as a reader has any use for the drop.
     async fn renew_census(&self, checkpoint: &mut Manifest, was_read: bool) -> Result<()> {
-        let Resuming { name, source, drops } = *self;
+        let Resuming { name, source, .. } = *self;
         let (former, offsets) = (checkpoint.identities.remove(&census_note(name)), &checkpoint.offsets[name]);
         let census = if !was_read {
             None
-        } else if Waiver::Compacted(name).is_in(drops) {
+        } else if self.skips_compacted() {
             source.take_census(offsets, source.can_replay()).await.with_context(|| self.failure())?
         } else {
             let is_replaying = checkpoint.fingerprints.get(name).into_iter().flatten().any(|(partition, kept)| {
@@ -239,13 +280,20 @@ impl Resuming<'_> {
         Ok(())
     }
 
-    /// Gives `checkpoint` the offsets of a source that it lacks. Says whether the job has read this input before.
-    async fn add(&self, checkpoint: &mut Manifest, identity: Option<String>, starts: &mut Offsets) -> Result<bool> {
+    /// Gives `checkpoint` the offsets of a source that it lacks. If the job has read this input before, says what has expired since.
+    async fn add(
+        &self,
+        checkpoint: &mut Manifest,
+        identity: Option<String>,
+        starts: &mut Offsets,
+    ) -> Result<Option<Lost>> {
         let former = self.former(checkpoint, &identity).await?.cloned();
         let mut offsets = self.source.start().await.with_context(|| self.failure())?;
-        let was_read = former.is_some();
+        let mut lost = None;
         if let Some(mut former) = former {
-            offsets = self.go_on(&self.skip(&former.offsets, &offsets, starts, false).await?, offsets)?;
+            let read = self.skip(&former.offsets, &offsets, starts, false).await?;
+            offsets = self.go_on(&read, offsets)?;
+            lost = Some(passed(&read, &offsets));
             // A fingerprint says nothing of any other offset than its own.
             former.fingerprints.retain(|partition, _| offsets.get(partition) == former.offsets.get(partition));
             checkpoint.fingerprints.insert(self.name.to_owned(), former.fingerprints);
@@ -257,7 +305,7 @@ impl Resuming<'_> {
         checkpoint.identities.remove(&edition_note(self.name));
         checkpoint.identities.extend(identity.map(|identity| (self.name.to_owned(), identity)));
         checkpoint.offsets.insert(self.name.to_owned(), offsets);
-        Ok(was_read)
+        Ok(lost)
     }
 
     /// Moves `offsets` past the records that the source does not want. Its input now has these `oldest`.
@@ -291,7 +339,7 @@ impl Resuming<'_> {
         checkpoint: &'a Manifest,
         identity: &Option<String>,
     ) -> Result<Option<&'a FormerSource>> {
-        let Resuming { name, source, drops } = *self;
+        let Resuming { name, source, drops, .. } = *self;
         let Some(former) = checkpoint.former_sources.get(name) else { return Ok(None) };
         let is_same = former.identity == *identity
             && match (source.edition().await, checkpoint.identities.get(&edition_note(name))) {
@@ -336,7 +384,7 @@ impl Resuming<'_> {
         for (partition, oldest) in &mut oldest {
             let unread = read.get(partition).copied().unwrap_or(0);
             ensure!(
-                unread >= *oldest || Waiver::Expired(name).is_in(self.drops),
+                unread >= *oldest || self.skips_lost || Waiver::Expired(name).is_in(self.drops),
                 "offsets {unread} to {} of partition {partition} expired while the job did without the source \
                  `{name}`. To carry on without all such records, use `weir upgrade {}`",
                 *oldest - 1,

@@ -204,6 +204,10 @@ impl<D: Decoder> Partitions for Replayable<D> {
     async fn take_census(&self, offsets: &Offsets, with_past: bool) -> Result<Option<String>> {
         self.topic.take_census(offsets, with_past).await
     }
+
+    async fn span_gaps(&self, offsets: &Offsets, census: Option<&str>) -> Result<BTreeMap<u32, Range<i64>>> {
+        self.topic.span_gaps(offsets, census).await
+    }
 }
 
 impl<D: Decoder<Output = Read>> Source for Replayable<D> {

@@ -7,6 +7,7 @@ mod judge;
 mod keys;
 mod languages;
 mod lineage;
+mod losses;
 mod pasts;
 mod recovery;
 mod rejects;

@@ -11,7 +11,8 @@ pub enum Error {
     #[error(
         "the log does not hold offset {offset} of {partition}: either retention has deleted it, or the log now \
          ends before it, having lost records or being another log. Nothing was skipped. Bring the records back at \
-         their offsets, or start over in a new cluster, with retention that outlasts any outage"
+         their offsets, or start over in a new cluster, with retention that outlasts any outage. If a job can do \
+         without deleted records, run `weir skip-lost`"
     )]
     OffsetOutOfRange {
         /// The partition being read.

@@ -12,11 +12,11 @@ use std::rc::Rc;
 use anyhow::{Result, anyhow, ensure};
 use futures::future::LocalBoxFuture;
 use futures::{FutureExt, StreamExt, TryStreamExt, stream};
-use weir_engine::Waiver;
 use weir_kafka::{Client, Consumer, ConsumerSettings, Fetched, Position, TopicPartition};
 
 use super::Topic;
 use super::gap_list::GapList;
+use super::gaps::{how_to_skip, jumps};
 
 /// About so many for a topic's past, and as many for the rest. Each takes some 25 bytes in every checkpoint.
 const BLOCKS: usize = 1024;
@@ -79,6 +79,29 @@ impl<Decode> Topic<Decode> {
         Ok(serde_json::to_string(&census)?)
     }
 
+    /// See [`Partitions::span_gaps`](weir_engine::Partitions::span_gaps). The jump of a restore has removed no record.
+    pub(super) async fn span_missing(
+        &self,
+        offsets: &BTreeMap<u32, i64>,
+        census: Option<&str>,
+    ) -> Result<BTreeMap<u32, Range<i64>>> {
+        let census: BTreeMap<u32, Vec<Block>> = match census {
+            Some(census) => serde_json::from_str(census)?,
+            None => serde_json::from_str(&self.count_missing(offsets, false).await?)?,
+        };
+        let mut spans = BTreeMap::new();
+        for (partition, blocks) in census {
+            let (read, jumps) = (offsets.get(&partition), jumps(self.catalog.as_ref(), &self.name, partition).await);
+            let is_jump = |start, end| jumps.iter().any(|jump| jump.start <= start && end <= jump.end);
+            for (start, end, _) in
+                blocks.into_iter().filter(|&(start, end, _)| Some(&start) >= read && !is_jump(start, end))
+            {
+                spans.entry(partition).or_insert(start..end).end = end;
+            }
+        }
+        Ok(spans)
+    }
+
     pub(super) fn recount(&self, census: &str) -> Rc<Recount> {
         let census: BTreeMap<u32, Vec<Block>> = serde_json::from_str(census).expect("the census is a topic's");
         let tally = |blocks| Tally { blocks, ..Tally::default() };
@@ -108,11 +131,7 @@ impl Recount {
             for gap in gaps {
                 this.pass(partition, gap).await.map_err(|error| {
                     let topic = &this.surveyor.topic;
-                    anyhow!(
-                        "in partition {partition} of the topic `{topic}`, {error:#}. To carry on without all that is \
-                         gone by now, give `weir upgrade` the option `{}` again",
-                        Waiver::Compacted(topic).option()
-                    )
+                    anyhow!("in partition {partition} of the topic `{topic}`, {error:#}. {}", how_to_skip(topic))
                 })?;
             }
             Ok(())
@@ -122,7 +141,10 @@ impl Recount {
 
     async fn pass(&self, partition: u32, mut gap: Range<i64>) -> Result<()> {
         let loss = |start: i64, end: i64| {
-            anyhow!("compaction has removed more records since the upgrade, among offsets {start} to {}", end - 1)
+            anyhow!(
+                "compaction has removed more records since the job was told to skip some, among offsets {start} to {}",
+                end - 1
+            )
         };
         let tally = self.partitions.get(&partition).ok_or_else(|| loss(gap.start, gap.end))?;
         while !gap.is_empty() {

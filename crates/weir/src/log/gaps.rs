@@ -37,14 +37,30 @@ impl fmt::Display for Compacted {
         write!(
             formatter,
             "compaction has removed offset {offset} of partition {partition} from the topic `{topic}`, and the job \
-             needs that record. Nothing was skipped. To carry on without all such records, give `weir upgrade` the \
-             option `{}`",
-            Waiver::Compacted(topic).option()
+             needs that record. Nothing was skipped. {}",
+            how_to_skip(topic)
         )
     }
 }
 
 impl std::error::Error for Compacted {}
+
+/// Advice for an operator whose job needs records that compaction has removed from `topic`.
+pub(super) fn how_to_skip(topic: &str) -> String {
+    format!(
+        "To carry on without all that is gone by now, run `weir skip-lost {topic}`. For a source that comes back, or \
+         before cluster version 3, give `weir upgrade` the option `{}`",
+        Waiver::Compacted(topic).option()
+    )
+}
+
+/// The offsets of a partition that restores have passed over, if it is in the log that has this `catalog`.
+pub(super) async fn jumps(catalog: Option<&Meta>, topic: &str, partition: u32) -> Vec<Range<i64>> {
+    let Some(catalog) = catalog else { return Vec::new() };
+    let all = catalog.query(ListGaps).await.offsets.into_iter();
+    let own = all.filter(|jump| jump.topic == topic && jump.partition == partition as i32);
+    own.map(|jump| jump.first_offset..jump.next_offset).collect()
+}
 
 /// Where a search that ended with this `outcome` has found one.
 fn first_gap(outcome: Result<()>) -> Result<Option<(u32, i64)>> {
@@ -72,12 +88,7 @@ impl Gaps {
         }
         let (topic, catalog, fetched) = (self.topic.clone(), self.catalog.clone(), fetched.clone());
         let judge = async move {
-            let mut excused = Vec::from_iter(excused);
-            if let Some(catalog) = catalog {
-                let jumps = catalog.query(ListGaps).await.offsets.into_iter();
-                let jumps = jumps.filter(|jump| jump.topic == topic && jump.partition == partition as i32);
-                excused.extend(jumps.map(|jump| jump.first_offset..jump.next_offset));
-            }
+            let excused = Vec::from_iter(jumps(catalog.as_ref(), &topic, partition).await.into_iter().chain(excused));
             let Some(offset) = fetched.first_missing(&excused) else { return Ok(()) };
             Err(Compacted { topic, partition, offset }.into())
         };

@@ -309,6 +309,14 @@ impl<Decode: 'static> Partitions for Topic<Decode> {
         if self.is_built_in() { Ok(None) } else { self.count_missing(offsets, with_past).await.map(Some) }
     }
 
+    async fn span_gaps(
+        &self,
+        offsets: &BTreeMap<u32, i64>,
+        census: Option<&str>,
+    ) -> anyhow::Result<BTreeMap<u32, Range<i64>>> {
+        self.span_missing(offsets, census).await
+    }
+
     fn held_topic(&self) -> Option<String> {
         self.is_built_in().then(|| self.name.clone())
     }

@@ -33,7 +33,8 @@ impl Catalog {
         let made_after = topics.filter_map(|topic| Some((topic.clone(), self.log.made_after(topic)?))).collect();
         let epochs = losses.iter().map(|loss| loss.epochs).collect();
         let (former, growths) = (self.incarnations.former_gaps.clone(), self.incarnations.growths.clone());
-        Gaps { epochs, offsets, made_after, former, growths }
+        let skipped = self.jobs.first().job.lost_records.skipped.clone();
+        Gaps { epochs, offsets, made_after, former, growths, skipped }
     }
 
     /// How many of these `offsets` of a partition no loss has passed over.
@@ -90,7 +91,7 @@ impl Query for ListGaps {
 pub struct Gaps {
     /// One for each loss. If no checkpoint came between two, the later includes the earlier.
     pub epochs: Vec<EpochGap>,
-    /// The rows of `log_gaps`.
+    /// Their rows of `log_gaps`.
     pub offsets: Vec<LogGap>,
     /// The newest epoch when each of their topics was made. Cluster version 1 does not note that.
     #[serde(default)]
@@ -101,6 +102,9 @@ pub struct Gaps {
     /// When their topics got more partitions, which cluster version 1 does not note.
     #[serde(default)]
     pub growths: Growths,
+    /// Its other rows, for records that the job has [skipped](crate::job::SkipLost). No other reader may pass those unasked.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub skipped: Vec<LogGap>,
 }
 
 /// For each time that a topic has grown since the first loss, its first new partition and the newest epoch then.
@@ -127,6 +131,11 @@ impl Gaps {
         growth.map(|(_, epoch)| epoch).or(self.made_after.get(&gap.topic)).copied()
     }
 
+    /// The rows that `log_gaps` has now.
+    pub fn newest(&self) -> Vec<LogGap> {
+        [&self.offsets[..], &self.skipped].concat()
+    }
+
     /// The rows that `log_gaps` had when `epoch` was committed.
     pub fn as_of(&self, epoch: Epoch) -> Vec<LogGap> {
         let existed = |gap: &&LogGap| !gap.topic.is_empty() && self.partition_made_after(gap) < Some(epoch);
@@ -137,6 +146,7 @@ impl Gaps {
                 rows.push(LogGap { epoch: loss.next, ..LogGap::default() });
             }
         }
+        rows.extend_from_slice(&self.skipped);
         rows.retain(|gap| gap.epoch <= epoch);
         rows.sort_by(|a, b| (a.epoch, &a.topic, a.partition).cmp(&(b.epoch, &b.topic, b.partition)));
         rows

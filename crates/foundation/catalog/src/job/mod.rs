@@ -7,6 +7,7 @@
 mod diary;
 mod idle;
 mod import;
+mod lost_records;
 mod program;
 mod savepoints;
 mod sinks;
@@ -26,6 +27,7 @@ pub use self::import::{
     BeginImport, DiscardParts, ImportCheckpoint, ImportPart, ImportPlan, ImportProgress, ImportState, StagePart,
     StagedParts,
 };
+pub use self::lost_records::{LostRecords, NoteLost, ReadLostRecords, SkipLost};
 pub use self::program::{EndReserve, JobRelease, OfferFirstProgram, Program, Release, ReleaseId, Upgrade};
 pub use self::savepoints::{
     CheckpointWanted, DeleteSavepoint, KeepLatestCheckpoint, ListSavepoints, Savepoint, TakeSavepoint,
@@ -67,6 +69,8 @@ pub struct Job {
     /// By source.
     #[serde(default)]
     idle_marks: BTreeMap<String, IdleMarks>,
+    #[serde(default, skip_serializing_if = "LostRecords::is_empty")]
+    pub(crate) lost_records: LostRecords,
 }
 
 impl Job {
@@ -303,6 +307,7 @@ impl JobCommand for CompleteCheckpoint {
             extents.confirm(checkpoint.manifest);
         }
         job.adopt(checkpoint, needed, extents)?;
+        job.lost_records.complete(generation, checkpoint.epoch);
         if plan.version < ClusterVersion::SECOND || answers.is_none_or(|request| request == job.checkpoints_asked_for) {
             job.pin(
                 Savepoint { checkpoint, taken_at_ms: context.now_ms, program: job.release.program.clone() },

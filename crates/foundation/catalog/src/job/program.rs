@@ -151,7 +151,7 @@ impl JobCommand for EndReserve {
 }
 
 impl Job {
-    fn latest_epoch(&self) -> Epoch {
+    pub(super) fn latest_epoch(&self) -> Epoch {
         self.latest.map_or(Epoch(0), |checkpoint| checkpoint.epoch)
     }
 
@@ -203,7 +203,7 @@ impl Catalog {
         self.depose_coordinator(job_id, reason);
     }
 
-    fn depose_coordinator(&mut self, job_id: JobId, reason: String) {
+    pub(super) fn depose_coordinator(&mut self, job_id: JobId, reason: String) {
         let job = &mut self.jobs[job_id].job;
         // A job that has never been claimed can still take an import.
         if job.generation > Generation(0) && !planted("upgrade-skips-fence") {

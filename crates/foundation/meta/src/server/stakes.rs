@@ -65,6 +65,8 @@ impl Stake {
             | DiscardParts(_)
             | Upgrade(_)
             | EndReserve(_)
+            | SkipLost(_)
+            | NoteLost(_)
             | TakeSavepoint(_)
             | KeepLatestCheckpoint(_)
             | DeleteSavepoint(_)

@@ -7,7 +7,7 @@ use axum::{Extension, Json};
 use serde::Deserialize;
 use weir_cluster::bucket;
 use weir_cluster::idle::{self, Idle};
-use weir_cluster::job::{self, Found, KEEP_PATH, Lookup, Program, Release, Savepoint, Upgrade, Upgraded};
+use weir_cluster::job::{self, Found, KEEP_PATH, LogGap, Lookup, Program, Release, Savepoint, Upgrade, Upgraded};
 use weir_cluster::machine::{PIECE_PATH, Piece};
 
 use crate::guard::{Turn, User};
@@ -17,6 +17,7 @@ pub(super) fn routes(routes: Routes) -> Routes {
     routes
         .read("/api/release", release)
         .change("/api/upgrade", upgrade)
+        .change("/api/skip-lost", skip_lost)
         .change(KEEP_PATH, keep_program)
         .change(PIECE_PATH, give_piece)
         .read("/api/savepoints", savepoints)
@@ -42,6 +43,14 @@ async fn upgrade(
     Body(upgrade): Body<Upgrade>,
 ) -> Reply<Upgraded> {
     Ok(Json(bridge.ask(async move |site| job::upgrade(&site, intent, upgrade).await).await??))
+}
+
+async fn skip_lost(
+    State(bridge): State<Bridge>,
+    Intended(intent): Intended,
+    Body(Named { name }): Body<Named>,
+) -> Reply<Vec<LogGap>> {
+    Ok(Json(bridge.ask(async move |site| job::skip_lost(&site, intent, &name).await).await??))
 }
 
 async fn keep_program(State(bridge): State<Bridge>, Body(program): Body<Program>) -> Reply<Option<String>> {

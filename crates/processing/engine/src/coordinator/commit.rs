@@ -109,7 +109,7 @@ impl Committer {
         }
         self.target.set(manifest.clock.target());
         self.open_sinks(generation, &mut manifest).await?;
-        self.inputs.resume(&mut manifest).await?;
+        self.inputs.resume(generation, &mut manifest).await?;
         Ok(Event::Recovered(generation, Box::new(manifest)))
     }
 

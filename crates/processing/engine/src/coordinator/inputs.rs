@@ -7,10 +7,12 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use anyhow::Context;
-use weir_catalog::job::JobRelease;
+use weir_catalog::incarnations::LogGap;
+use weir_catalog::job::{Generation, JobRelease, NoteLost, ReadLostRecords};
 use weir_catalog::log::{DeclareInputs, Survey};
 use weir_meta::Meta;
 use weir_runtime::Host;
+use weir_runtime::version::ClusterVersion;
 
 use super::machine::Event;
 use crate::checkpoint::{Manifest, Offsets};
@@ -88,7 +90,12 @@ impl Inputs {
 
     /// Adds to `checkpoint` the sources and partitions that it lacks. Refuses an input that is not the one it has read,
     /// and one that comes back as another or with a gap, unless the upgrade drops that.
-    pub async fn resume(&self, checkpoint: &mut Manifest) -> anyhow::Result<()> {
+    ///
+    /// From cluster version 3, the catalog hears which records the `generation` skips.
+    pub async fn resume(&self, generation: Generation, checkpoint: &mut Manifest) -> anyhow::Result<()> {
+        let lists_losses = self.meta.version() >= ClusterVersion::THIRD;
+        let excused = if lists_losses { self.meta.query(ReadLostRecords).await.excused } else { BTreeSet::new() };
+        let mut gaps = Vec::new();
         let drops = checkpoint.spend_drops(self.meta.query(JobRelease).await.program);
         for (name, source) in &self.sources {
             match checkpoint.offsets.get_mut(name) {
@@ -99,7 +106,17 @@ impl Inputs {
                 }
                 None => _ = self.added.borrow_mut().remove(name),
             }
-            Resuming { name, source: &**source, drops: &drops }.enter_in(checkpoint).await?;
+            let resuming = Resuming { name, source: &**source, drops: &drops, skips_lost: excused.contains(name) };
+            gaps.extend(resuming.enter_in(checkpoint).await?.into_iter().map(|(partition, lost)| LogGap {
+                topic: name.clone(),
+                partition: partition as i32,
+                first_offset: lost.start,
+                next_offset: lost.end,
+                ..LogGap::default()
+            }));
+        }
+        if lists_losses && !gaps.is_empty() {
+            self.meta.execute(NoteLost(generation, gaps)).await?;
         }
         self.resumed.replace(Some(checkpoint.offsets.clone()));
         Ok(())

@@ -170,6 +170,17 @@ pub trait Partitions: 'static {
         Ok(None)
     }
 
+    /// By partition, from the first record after `offsets` that has been removed to just after the last. A `census` has
+    /// just been [taken](Partitions::take_census), if any.
+    #[doc(hidden)]
+    async fn span_gaps(
+        &self,
+        _offsets: &BTreeMap<u32, i64>,
+        _census: Option<&str>,
+    ) -> anyhow::Result<BTreeMap<u32, std::ops::Range<i64>>> {
+        Ok(BTreeMap::new())
+    }
+
     /// The topic of Weir's own log that it keeps from expiring, if that is not named like the source. The job lets go
     /// of all topics that none of its sources names.
     fn held_topic(&self) -> Option<String> {

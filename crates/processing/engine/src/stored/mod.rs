@@ -10,15 +10,16 @@ mod systems;
 use std::collections::BTreeSet;
 use std::time::Duration;
 
-use anyhow::{Context as _, Result, bail};
+use anyhow::{Context as _, Result, bail, ensure};
 use serde::{Deserialize, Serialize};
 use weir_catalog::backups::{Closure, ReadClosure};
 use weir_catalog::job::{Checkpoint, Epoch, Generation, LatestCheckpoint, ListSavepoints, Refusal};
+use weir_runtime::version::ClusterVersion;
 use weir_state::{AddedFields, StateError, StateFailure};
 
 pub use self::export::{Export, Origin};
 pub use self::lookup::{Found, FoundEntry, FoundState, Lookup, look_up};
-pub use self::requests::{change_settings, keep_latest_checkpoint, settings, take_savepoint, upgrade};
+pub use self::requests::{change_settings, keep_latest_checkpoint, settings, skip_lost, take_savepoint, upgrade};
 pub use self::systems::{Systems, check_stand_in, check_systems};
 use crate::checkpoint::Manifest;
 pub use crate::dataflow::Entry;
@@ -28,7 +29,7 @@ use crate::layout::Layout;
 use crate::pipeline::held_topics;
 use crate::protocol::WorkerIndex;
 use crate::resuming::Resuming;
-use crate::{Environment, Job};
+use crate::{Environment, Job, Waiver};
 
 /// How long to read the latest checkpoint before asking whether it still is. Its files may be gone once it is not.
 const PATIENCE: Duration = Duration::from_secs(10);
@@ -70,10 +71,18 @@ pub async fn check_fit(environment: &Environment, job: &Job, drops: &BTreeSet<St
     for check in restored.upgrade_checks.values() {
         added_topics.extend(check(manifest.replays(&outline.sources)).await.context("nothing was changed")?);
     }
+    for name in outline.sources.keys().filter(|name| manifest.offsets.contains_key(*name)) {
+        ensure!(
+            environment.meta.version() < ClusterVersion::THIRD || !Waiver::Compacted(name).is_in(drops),
+            "nothing was changed: `{}` is only for a source that comes back. To go on without what a running one has \
+             lost, run `weir skip-lost {name}`",
+            Waiver::Compacted(name).option()
+        );
+    }
     let added = outline.sources.iter().filter(|(name, _)| !manifest.offsets.contains_key(*name));
     added_topics.extend(added.clone().flat_map(|(name, source)| held_topics(name, &**source)));
     let checks = added.map(async |(name, source)| {
-        let checked = Resuming { name, source: &**source, drops }.check_addition_to(&manifest).await;
+        let checked = Resuming { name, source: &**source, drops, skips_lost: false }.check_addition_to(&manifest).await;
         checked.with_context(|| format!("Nothing was changed, since this program could not read the source `{name}`"))
     });
     futures::future::try_join_all(checks).await?;

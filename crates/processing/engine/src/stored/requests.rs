@@ -2,9 +2,10 @@
 
 use anyhow::{Context, Result};
 use weir_catalog::extents::LastObject;
+use weir_catalog::incarnations::LogGap;
 use weir_catalog::job::{
-    Epoch, Generation, JobState, KeepLatestCheckpoint, LatestCheckpoint, ListSavepoints, Program, Refusal, ReleaseId,
-    Savepoint, TakeSavepoint, Upgrade,
+    Epoch, Generation, JobState, KeepLatestCheckpoint, LatestCheckpoint, ListSavepoints, Program, ReadLostRecords,
+    Refusal, ReleaseId, Savepoint, SkipLost, TakeSavepoint, Upgrade,
 };
 use weir_catalog::settings::{self, ChangeSettings, ReadSettings, Settings};
 use weir_meta::Meta;
@@ -26,6 +27,16 @@ pub async fn upgrade(
         }
     }
     Err(Refusal::CheckedAnother.into())
+}
+
+/// Has the job go on without the records that its `source` has lost. Gives those, once it has completed a checkpoint.
+pub async fn skip_lost(meta: &Meta, source: &str) -> Vec<LogGap> {
+    let before = meta.execute(SkipLost(source.to_owned())).await;
+    let mut lost = meta.query(ReadLostRecords).await;
+    while lost.excused.contains(source) {
+        lost = meta.watch(ReadLostRecords, &lost).await;
+    }
+    lost.skipped.into_iter().filter(|gap| gap.topic == source && gap.epoch > before).collect()
 }
 
 /// The cluster's settings. This waits until it has been founded.

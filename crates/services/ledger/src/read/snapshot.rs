@@ -319,7 +319,7 @@ impl Snapshot {
     /// A chosen epoch must read the same whatever restores and topics come later.
     fn log_gaps(&self, scan: &Scan) -> Vec<LogGap> {
         let wanted = scan.epochs.from.unwrap_or_default()..=scan.epochs.through.unwrap_or(Epoch(u64::MAX));
-        let shown = if self.is_chosen { self.view.gaps.as_of(self.epoch) } else { self.view.gaps.offsets.clone() };
+        let shown = if self.is_chosen { self.view.gaps.as_of(self.epoch) } else { self.view.gaps.newest() };
         shown.into_iter().filter(|gap| wanted.contains(&gap.epoch)).collect()
     }
 
