@@ -107,10 +107,7 @@ The mark is a statement of its own, since a view's stored hash covers all of its
 
 ## What is left, and how I would build it
 
-1. **Old views should serve until the new ones are whole.** Today a changed view says that it is catching up.
-   Store two programs. The first is the old plan with the new nodes and outputs as *hidden* parts, which `Reserve::beside` can lay out: they are like former parts, but catch up. A hidden output holds all its changes back, as one without an answer does, so the second program finds its state whole and fills its table in one epoch.
-   Keep the second in `Release.staged`. Turn `EndReserve` into `SwitchStaged`: the workers already ask at just that moment, and its fence carries over. `weir upgrade --cancel` is an `Upgrade` to the old plan that clears `staged`. `weir upgrade` must then wait for the switch, or say that it is staged, and new names should still show as catching up.
-   The reserve, `order_trial.rs` and the drops `way back` and `known order of` can go only when `weir raise-version` refuses while a reserve runs and version 2 is no longer run. Every check that expects a failing view after an upgrade changes too, which is why it was not begun.
+1. **Old views serve until the new ones are whole** [now](staged-upgrades.md).
 2. **A running reader that has lost records** [has its command now](skipping-lost-records.md).
 3. **A changed source could take over its predecessor's ids** (V160). It is refused now. `Duty::id_space` is the place: keep the old space if the id's columns and every `NOT NULL` and type are unchanged, and replay as a kept source does, through the old one's `repeats`.
 4. **`earlier records of`** could go by the topic's identity.

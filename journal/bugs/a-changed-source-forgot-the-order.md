@@ -16,7 +16,7 @@
 On Apache Kafka, sending a row again does not help until the source has its key, so the refusal needs a way past it: `--drop 'known order of TOPIC'`.
 
 **Open.** The check misses a key beyond its limits. It also passes over a topic in Apache Kafka that has ever had a primary key, since the notes on that are in a state which only workers can read. Taking such a topic's order for unknown was built, and taken out: it refused sound upgrades in all three tests of those notes that were run.
-`checks/known/replay-fails-where-the-order-was-never-noted.py` shows it.
+Since upgrades are [staged](../staged-upgrades.md), the old view goes on serving, and `weir upgrade` ends with that error.
 
 **Cost.** One more question in each generation. The notes on a dropped topic stay for ever. Each check of an upgrade that changes a source with a primary key takes up to ten seconds.
 

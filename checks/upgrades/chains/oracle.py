@@ -29,6 +29,8 @@ class Release:
     backlogs: Offsets
     # The views that a release before 0.4.0 was told to let lack records.
     excused: frozenset[str] = frozenset()
+    # Whether the job before it has served until its views were whole.
+    was_staged: bool = False
 
 
 def row_of(values: Iterable[object]) -> Row:
@@ -103,7 +105,7 @@ def right_answers(postgres: Connection, release: Release, offsets: Offsets) -> d
 def judge_epochs(
     ledger: Connection, postgres: Connection, releases: list[Release], seen: Counter[str]
 ) -> Iterator[str]:
-    number, known = 0, {}
+    number, known, answered = 0, {}, set()
     for (epoch,) in ledger.execute("SELECT epoch FROM epochs WHERE epoch > 0 ORDER BY 1").fetchall():
         ledger.execute(f"SET weir.epoch = {epoch}")
         while answer(ledger, f"SELECT one FROM job_{number}") == NO_SUCH_TABLE:
@@ -116,6 +118,10 @@ def judge_epochs(
         for name, view in release.job.views.items():
             found, place = answer(ledger, f"SELECT k, a, b FROM {name}"), f"{name} of job {number}, in epoch {epoch},"
             seen["answers" if isinstance(found, Counter) else f"errors {found}"] += 1
+            if found != CATCHING_UP:
+                answered.add((number, name))
+            elif release.was_staged or (number, name) in answered:
+                yield f"interrupted view: {place} is catching up"
             if found == CATCHING_UP and number > 0 or name in release.excused:
                 continue
             if found != known[state][name]:

@@ -2,10 +2,12 @@
 
 import re
 from collections import Counter
+from concurrent.futures import ThreadPoolExecutor
 from dataclasses import replace
 from pathlib import Path
 from random import Random
-from threading import Timer
+from subprocess import CompletedProcess
+from threading import Event, Timer
 
 from . import jobs
 from .cluster import Cluster, Connection, wait_until
@@ -22,6 +24,8 @@ class Story:
         self.prefix = f"{cluster.folder.name}-" if kafka else ""
         # Apache Kafka does not know the order of two partitions.
         self.scatters_keys = not kafka and self.chance.random() < 0.5
+        # It decides on cancellations, so that a seed's other steps are the same with every release.
+        self.staging = Random(f"staging {seed}")
         self.findings: list[str] = []
         self.seen: Counter[str] = Counter()
         self.is_strict = cluster.has_starts()
@@ -30,6 +34,8 @@ class Story:
         # The views that it has left to this one with other rows than they should have.
         self.spoilt: set[tuple[str, Meaning]] = set()
         self.has_inherited = self.awaits_successor = False
+        # The staged upgrades that were cancelled.
+        self.cancelled: list[Release] = []
 
         self.write(jobs.FIRST, 0)
         options = f"--job job.sql --machines 1 --workers 2 --interval 300ms --partitions {PARTITIONS}".split()
@@ -60,7 +66,7 @@ class Story:
                 self.step(Random(self.chance.random()))
             self.settle()
             with self.cluster.connect() as ledger:
-                self.findings += judge_rejects(ledger, self.releases) if not self.partial else []
+                self.findings += judge_rejects(ledger, self.cancelled + self.releases) if not self.partial else []
         except TimeoutError as error:
             self.findings.append(f"stall: {error}\n{self.cluster.weir('status').stdout}")
         with self.cluster.connect() as ledger:
@@ -141,11 +147,21 @@ class Story:
                 job = replace(job, sources=job.sources | {name: renewed})
         text = self.write(job, number)
         views = {f"job_{number - 1}", *last.job.views} - job.views.keys()
-        done = self.cluster.weir("upgrade", "--job", "job.sql", *(f"--drop={name}" for name in drops | views))
-        if done.returncode == 0:
+        command = ["upgrade", "--job", "job.sql", *(f"--drop={name}" for name in drops | views)]
+        done, is_cancelled = self.run_and_perhaps_cancel(command)
+        fails = "The old views still serve" in done.stderr
+        if done.returncode == 0 or is_cancelled or fails:
             print(f"job {number} drops {sorted(drops)}:\n{text}")
             backlogs = {name: topic.ends() for name, topic in topics.items() if name not in last.topics}
-            self.releases.append(Release(job, topics, backlogs, self.excuse(job, drops)))
+            is_staged = "The old views serve" in done.stdout and not fails
+            release = Release(job, topics, backlogs, self.excuse(job, drops), is_staged)
+            if is_cancelled or fails and self.cancel_or_force(command):
+                print("it is cancelled")
+                self.cancelled.append(release)
+                self.seen["cancellations"] += 1
+                return
+            self.releases.append(release)
+            self.seen["switches"] += is_staged
             self.seen["upgrades"] += 1
             self.seen["upgrades after a loss"] += any(topic.lost for topic in topics.values())
             return
@@ -170,6 +186,35 @@ class Story:
                 self.settle()
         elif "still catching up" not in done.stderr:
             self.findings.append(f"false refusal: {done.stderr}")
+
+    def run_and_perhaps_cancel(self, command: list[str]) -> tuple[CompletedProcess[str], bool]:
+        """Also says whether a cancellation has come before the switch."""
+        is_over, delay, is_wanted = Event(), self.staging.random() * 1.5, self.staging.random() < 0.3
+
+        def cancel() -> bool:
+            is_over.wait(delay)
+            while is_wanted and not is_over.wait(0.05):
+                if self.cancel():
+                    return True
+            return False
+
+        with ThreadPoolExecutor() as threads:
+            cancelling, done = threads.submit(cancel), self.cluster.weir(*command)
+            is_over.set()
+            return done, cancelling.result()
+
+    def cancel(self) -> bool:
+        return self.cluster.weir("upgrade", "--cancel").returncode == 0
+
+    def cancel_or_force(self, command: list[str]) -> bool:
+        """Ends a staged upgrade whose view fails, after more records, which may mend it. True if it was cancelled."""
+        self.seen["failing staged views"] += 1
+        self.send(self.staging)
+        self.findings += self.follower.follow(self.releases[-1].job, len(self.releases) - 1)
+        if self.staging.random() < 0.5 and self.cancel():
+            return True
+        wait_until("the way back is dropped", lambda: self.cluster.weir(*command, "--drop=way back").returncode == 0)
+        return False
 
     def may_be_refused(self, job: Job, refusal: str) -> bool:
         named = re.search(rf"the topic '{self.prefix}(\w+)'", refusal)

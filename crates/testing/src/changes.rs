@@ -10,7 +10,7 @@ use std::time::Duration;
 use anyhow::Result;
 use weir::ask::{Changes, Found, Lookup};
 use weir::{Environment, Epoch, Job, Launch, Pipeline, ProgramId};
-use weir_catalog::job::{DeleteSavepoint, JobRelease, MarkIdle, Program};
+use weir_catalog::job::{Course, DeleteSavepoint, JobRelease, MarkIdle, Program};
 use weir_catalog::references::Miscounted;
 use weir_engine::stored::{self, check_fit, look_up};
 use weir_runtime::Host;
@@ -44,17 +44,29 @@ impl TestCluster {
     /// Does what `weir upgrade` does with the job `lay_out`, and `--drop` for each of `drops`. It returns once the
     /// upgrade is sure to happen, or says why it is refused.
     pub async fn upgrade(&self, lay_out: impl Fn(&Pipeline) + 'static, drops: &[&str]) -> Result<Changes> {
-        let (job, number) = (Job::new(lay_out), self.programs.jobs.borrow().len());
+        self.upgrade_on(&self.install(Job::new(lay_out), drops), None).await
+    }
+
+    /// Gives each machine `job`, as a program that `drops` these parts.
+    #[doc(hidden)]
+    pub fn install(&self, job: Job, drops: &[&str]) -> Program {
+        let number = self.programs.jobs.borrow().len();
         if number == 1 {
             self.machines().iter().for_each(|machine| self.supervise(machine));
         }
         let drops = drops.iter().map(|name| (*name).to_owned()).collect();
-        let program = Program { path: format!("/job-{number}"), digest: number.to_string(), drops, plan: None };
-        self.programs.jobs.borrow_mut().insert(Some(program.digest.clone()), job.clone());
+        self.programs.jobs.borrow_mut().insert(Some(number.to_string()), job);
+        Program { path: format!("/job-{number}"), digest: number.to_string(), drops, plan: None }
+    }
+
+    /// Upgrades to a `program` that has been [installed](Self::install).
+    #[doc(hidden)]
+    pub async fn upgrade_on(&self, program: &Program, course: Option<&Course>) -> Result<Changes> {
         let mut tool = self.tool();
         tool.settings.program.digest = Some(program.digest.clone());
+        let job = self.programs.jobs.borrow()[&tool.settings.program.digest].clone();
         let check = async || check_fit(&tool, &job, &program.drops).await;
-        Ok(stored::upgrade(&tool.meta, &program, check).await?.1)
+        Ok(stored::upgrade_on(&tool.meta, program, course, check).await?.1)
     }
 
     /// Does what `weir skip-lost` does, and gives the offsets that the job has skipped in each partition of `source`.

@@ -23,14 +23,18 @@ def ask(world: Any, view: str) -> str | None:
     return "whole"
 
 
+def is_staged(world: Any) -> bool:
+    return "The old views serve" in world.cluster.ask("status", seconds=10)[1]
+
+
 def upgrade(world: Any, version: dict[str, str]) -> None:
     cluster, words, newest = world.cluster, ["upgrade", "--job", "next.sql"], list(version)[-1]
     (cluster.folder / "next.sql").write_text(views.text(version))
     world.await_whole()
     with f.fault(world, "weir upgrade", [], "P56", change=True):
         command = subprocess.Popen(cluster.command_line(*words), stdout=subprocess.DEVNULL, cwd=cluster.folder)
-        wait_until(lambda: ask(world, newest), 60, 0.05)
-        note("upgrade-struck", state=ask(world, newest))
+        wait_until(lambda: ask(world, newest) or is_staged(world), 60, 0.05)
+        note("upgrade-struck", state=ask(world, newest) or is_staged(world) and "staged")
         command.kill()
         for machine in cluster.machines:
             f.crash(world, machine, "worker")

@@ -9,7 +9,7 @@ use clap::{Args, Subcommand};
 use serde_json::json;
 use weir::ask::{Origin, Question};
 use weir::program::Vouched;
-use weir_catalog::job::Refusal;
+use weir_catalog::job::{Epoch, Refusal};
 use weir_cluster::Config;
 use weir_cluster::job::{self, Found, Release, Upgraded};
 use weir_cluster::machine::{copy_of, sql};
@@ -23,24 +23,38 @@ pub struct Upgrade {
     #[command(flatten)]
     target: Target,
     /// The new .sql file or program. Every machine must have the same program at this path
-    #[arg(long, value_name = "PATH")]
-    job: PathBuf,
+    #[arg(long, value_name = "PATH", required_unless_present = "cancel")]
+    job: Option<PathBuf>,
     /// Let the new program do without this state, source, sink or table, or a `past of NAME`. A state is then lost for good
     #[arg(long, value_name = "NAME")]
     drop: Vec<String>,
     /// Only say whether it would be accepted
     #[arg(long)]
     check: bool,
+    /// Return while the old views of a job in SQL still serve. It switches by itself once the new ones are whole
+    #[arg(long)]
+    detach: bool,
+    /// Give up the upgrade of a job in SQL whose old views still serve
+    #[arg(long, conflicts_with_all = ["job", "drop", "check", "detach"])]
+    cancel: bool,
 }
 
 impl Upgrade {
     pub fn run(self) -> Result<()> {
-        let path = absolute(&self.job)?.to_str().context("the program's path is not UTF-8")?.to_owned();
-        let statements = sql::is_sql(&self.job).then(|| sql::read_statements(&self.job)).transpose()?;
+        let client = self.target.client()?;
+        let Some(file) = &self.job else {
+            let epoch: Option<Epoch> = client.post("/api/upgrade/cancel", &())?;
+            let epoch = epoch.context(
+                "the upgrade is cancelled, but the job has completed no checkpoint since: see `weir status`",
+            )?;
+            return Ok(say!("The upgrade is cancelled, and the old job has completed {epoch}.")?);
+        };
+        let path = absolute(file)?.to_str().context("the program's path is not UTF-8")?.to_owned();
+        let statements = sql::is_sql(file).then(|| sql::read_statements(file)).transpose()?;
         let request =
             job::Upgrade { path, drops: self.drop.into_iter().collect(), is_rehearsal: self.check, statements };
-        let Upgraded { digest, changes, absent, first_epoch, awaits_import } =
-            self.target.client()?.post("/api/upgrade", &request)?;
+        let Upgraded { digest, changes, absent, mut first_epoch, awaits_import, is_staged } =
+            client.post("/api/upgrade", &request)?;
         say!("The program with the SHA-256 {digest} fits the job's state.")?;
         changes.added.iter().try_for_each(|name| say!("New: {name}"))?;
         changes.dropped.iter().try_for_each(|name| say!("Dropped: {name}"))?;
@@ -50,6 +64,19 @@ impl Upgrade {
         }
         if awaits_import {
             return Ok(say!("The job is upgraded, and waits for its import.")?);
+        }
+        if is_staged {
+            ensure!(
+                first_epoch.take().is_some(),
+                "the upgrade is staged, but the job has completed no checkpoint since: see `weir status`"
+            );
+            say!("The old views serve until the new ones are whole. Until then, `weir upgrade --cancel` goes back.")?;
+            if self.detach {
+                return Ok(());
+            }
+            while first_epoch.is_none() {
+                first_epoch = client.post("/api/upgrade/await", &digest)?;
+            }
         }
         let epoch =
             first_epoch.context("the job is upgraded, but has completed no checkpoint since: see `weir status`")?;

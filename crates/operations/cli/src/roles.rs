@@ -5,9 +5,10 @@ use std::collections::BTreeSet;
 use anyhow::{Context, Result};
 use clap::{Args, Subcommand};
 use weir::ask::Changes;
-use weir_cluster::machine::sql::{PlanRequest, Planned};
+use weir_cluster::machine::sql::{Alone, PlanRequest, Planned};
 use weir_cluster::{Config, Role};
 use weir_meta::Meta;
+use weir_runtime::version::ClusterVersion;
 use weir_runtime::{Address, Host, real};
 use weir_sqljob::SqlJob;
 use weir_store::Store;
@@ -61,15 +62,22 @@ fn plan(PlanRequest { statements, previous, release, drops, version, parts }: Pl
     let previous = previous.as_deref().map(SqlJob::load).transpose()?;
     let mut job = SqlJob::plan(&statements, previous.as_ref(), release)?.dropping(previous.as_ref(), &drops)?;
     anyhow::ensure!(
-        release == 1 || version >= weir_runtime::version::ClusterVersion::THIRD || !job.needs_version_3()?,
+        release == 1 || version >= ClusterVersion::THIRD || !job.needs_version_3()?,
         "the options `start_at`, `start_offsets`, `compacted` and `inherited`, and a second source of a topic, need \
          `weir raise-version` first"
     );
-    if let Some(previous) = previous.as_ref().filter(|_| version >= weir_runtime::version::ClusterVersion::SECOND) {
-        job = job.inheriting(previous, parts.as_deref(), &drops)?;
-    }
-    let before = previous.map(|previous| previous.views().clone()).unwrap_or_default();
-    Ok(Planned { plan: job.store(), views: Changes { added: job.views() - &before, dropped: &before - job.views() } })
+    job = match &previous {
+        Some(previous) if version >= ClusterVersion::THIRD => job.succeeding(previous, parts.as_deref(), &drops)?,
+        Some(previous) if version >= ClusterVersion::SECOND => job.inheriting(previous, parts.as_deref(), &drops)?,
+        _ => job,
+    };
+    let before = previous.map(|previous| previous.serving().views().clone()).unwrap_or_default();
+    let alone = |job: &SqlJob| Alone { plan: job.store(), writes_topics: job.has_sinks() };
+    Ok(Planned {
+        plan: job.store(),
+        views: Changes { added: job.views() - &before, dropped: &before - job.views() },
+        successors: job.switched().map(|new| [alone(&new), alone(job.serving())]),
+    })
 }
 
 #[derive(Args)]

@@ -191,6 +191,36 @@ fn a_topic_of_apache_kafka_that_grew_keeps_its_latest_rows_when_it_is_read_again
 }
 
 #[test]
+fn an_upgrade_whose_view_fails_leaves_the_old_one_serving_until_it_is_cancelled_or_corrected() {
+    let dir = tempfile::tempdir().unwrap();
+    let mut shell = Shell::start(dir.path(), dir.path(), &dir.path().join("data"));
+    let mut run = |commands: &str| shell.run(&format!("{commands}\n")).trim().to_owned();
+    let write = |sum: &str| {
+        let job = format!(
+            "CREATE SOURCE s (n INT) WITH (topic = 's'); CREATE MATERIALIZED VIEW v AS SELECT sum({sum}) FROM s"
+        );
+        fs::write(dir.path().join("job.sql"), job).unwrap();
+    };
+    let (upgrade, cancel) = ("upgrade --dir data --job job.sql", "upgrade --dir data --cancel");
+    write("n");
+    succeed(&dir, "up --dir data --job job.sql --machines 1 --interval 300ms");
+    run(&format!(r#"{HELPERS}connect; echo '1|{{"n": 2}}' | send s; wait_for 1"#));
+    fail(&dir, cancel, "no upgrade is staged");
+    write("n / 0");
+    fail(&dir, upgrade, "the upgrade's view v fails: division by zero");
+    assert!(run("weir status --dir data || true").contains("The old views serve until"));
+    assert_eq!(run(r#"echo '1|{"n": 3}' | send s; wait_for 2; ask 'SELECT sum FROM v'"#), "5");
+    assert!(succeed(&dir, cancel).contains("is cancelled"));
+    assert_eq!(run("ask 'SELECT sum FROM v_changes WHERE epoch > 1 ORDER BY epoch DESC LIMIT 1'"), "5");
+
+    assert!(succeed(&dir, &format!("{upgrade} --detach")).contains("--cancel"));
+    write("n * n");
+    succeed(&dir, upgrade);
+    assert_eq!(run("ask 'SELECT sum FROM v'"), "13");
+    fail(&dir, cancel, "no upgrade is staged");
+}
+
+#[test]
 fn a_reader_of_changes_is_told_when_an_upgrade_has_changed_their_view() {
     let dir = tempfile::tempdir().unwrap();
     let mut shell = Shell::start(dir.path(), dir.path(), &dir.path().join("data"));

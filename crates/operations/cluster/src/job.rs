@@ -18,8 +18,8 @@ use weir_catalog::backups::ReadClosure;
 pub use weir_catalog::incarnations::LogGap;
 use weir_catalog::intents::Intent;
 use weir_catalog::job::{
-    DeleteSavepoint, Epoch, Generation, ImportProgress, ImportState, JobRelease, LatestCheckpoint, ListSavepoints,
-    ReleaseId,
+    CancelStaged, Course, DeleteSavepoint, Epoch, Generation, ImportProgress, ImportState, JobRelease,
+    LatestCheckpoint, ListSavepoints, ReadStaging, Refusal, ReleaseId, Staging,
 };
 pub use weir_catalog::job::{Program, Release, Savepoint};
 use weir_catalog::ledger::Head;
@@ -27,6 +27,7 @@ use weir_catalog::plan::ReadPlan;
 use weir_catalog::sessions::ListSessions;
 use weir_catalog::settings::Settings;
 use weir_catalog::versions::ListBuilds;
+use weir_engine::report::{Stoppage, StoppedView};
 use weir_engine::stored;
 use weir_meta::{Identity, Meta};
 use weir_runtime::version::{ClusterVersion, Versions};
@@ -34,6 +35,7 @@ use weir_runtime::version::{ClusterVersion, Versions};
 use crate::Machine;
 use crate::machine::{Site, sql};
 use crate::process::NODE_VARIABLE;
+use crate::status::ask_coordinators;
 
 /// Where a machine is told to keep a copy of a program.
 pub const KEEP_PATH: &str = "/api/programs";
@@ -75,6 +77,9 @@ pub struct Upgraded {
     pub first_epoch: Option<Epoch>,
     /// Whether the job can complete none yet, because it waits for an import.
     pub awaits_import: bool,
+    /// Whether the old views serve until the new ones are whole. See [`await_switch`].
+    #[serde(default)]
+    pub is_staged: bool,
 }
 
 /// Checks a program, has it take over the job at the next checkpoint, and waits until it has completed one itself.
@@ -93,19 +98,19 @@ pub async fn upgrade(
         drops.insert(format!("as of release {}", release(site).await?.id.0));
     }
     let here = site.machine().name;
-    let (program, views) = match statements {
+    let (program, views, course) = match statements {
         Some(statements) => {
-            let (program, views) = plan_sql(site, &path, &statements, &drops).await?;
-            (program, Some(views))
+            let (program, views, course) = plan_sql(site, &path, &statements, &drops).await?;
+            (program, Some(views), course)
         }
         None => {
             let image = site.programs.read(Path::new(&path)).await;
             let image = image.with_context(|| format!("nothing was changed: on {here}"))?;
-            (Program { digest: image.digest().to_owned(), path, drops, plan: None }, None)
+            (Program { digest: image.digest().to_owned(), path, drops, plan: None }, None, None)
         }
     };
     let program = site.programs.hold(program);
-    let mut outcome = prepare_and_ask(site, intent, &program, is_rehearsal).await;
+    let mut outcome = prepare_and_ask(site, intent, (&program, course.as_ref()), is_rehearsal).await;
     if let (Ok((_, upgraded)), Some(views)) = (&mut outcome, views) {
         upgraded.changes = views;
     }
@@ -125,6 +130,42 @@ pub async fn upgrade(
     Ok(upgraded)
 }
 
+/// Waits for a checkpoint of the staged upgrade that has this `digest`. Gives a visible epoch if it has switched by then,
+/// and fails if one of its views does.
+pub async fn await_switch(site: &Site, digest: &str) -> Result<Option<Epoch>> {
+    let wait = async {
+        let (staged, release) = (query(site, ReadStaging).await?.staged, release(site).await?);
+        let program = release.next.or(release.program).filter(|it| it.digest == digest);
+        let program = program.context("the upgrade was cancelled, or another has taken its place")?;
+        if staged.is_none() {
+            return first_checkpoint(site, release.id, &program).await.map(Some);
+        }
+        let report = ask_coordinators(&site.host, &site.config()).await.map(|(_, report)| report);
+        for StoppedView { name, cause } in report.into_iter().flat_map(|report| report.stopped_views) {
+            if let Stoppage::StagedAndFailed(error) = cause {
+                bail!(
+                    "the upgrade's view {name} fails: {}. The old views still serve, and the upgrade stays staged until a \
+                     record corrects that. Upgrade to a corrected file, or run `weir upgrade --cancel`. To switch all \
+                     the same, upgrade again with `{}`",
+                    crate::status::printable(&error),
+                    weir_engine::Waiver::WayBack.option()
+                );
+            }
+        }
+        next_checkpoint(site).await.map(|_| None)
+    };
+    let patience = PATIENCE + site.config().settings.interval;
+    site.host.timeout(patience, wait).await.ok().context("the job completes no checkpoint: see `weir status`")?
+}
+
+/// Goes back to the job that a staged upgrade still shows. Gives a checkpoint of that, if it manages one in a minute.
+pub async fn cancel_upgrade(site: &Site, intent: Option<Intent>) -> Result<Option<Epoch>> {
+    // Asking first leaves alone an upgrade that is still being checked, which any later command would overtake.
+    ensure!(staging(site).await?.1.is_some_and(|it| it.staged.is_some()), Refusal::NothingStaged);
+    let (release, program) = site.for_operator(intent, async |meta| Ok(meta.execute(CancelStaged).await?)).await?;
+    site.host.timeout(PATIENCE, first_checkpoint(site, release, &program)).await.ok().transpose()
+}
+
 /// Lets a plan leave out what the job has retired. A plan that is made without this is as right, but larger.
 async fn parts_of(site: &Site, release: &Release) -> Option<String> {
     release.program.as_ref()?.plan.as_ref().filter(|_| release.next.is_none())?;
@@ -133,16 +174,28 @@ async fn parts_of(site: &Site, release: &Release) -> Option<String> {
     Some(found.states.first()?.entries.first()?.value.get().to_owned())
 }
 
-async fn plan_sql(site: &Site, path: &str, statements: &str, drops: &BTreeSet<String>) -> Result<(Program, Changes)> {
+/// The cluster's version, and where its upgrades stand if that version knows.
+async fn staging(site: &Site) -> Result<(ClusterVersion, Option<Staging>)> {
+    let version = query(site, ReadPlan).await?.version;
+    Ok((version, if version >= ClusterVersion::THIRD { Some(query(site, ReadStaging).await?) } else { None }))
+}
+
+async fn plan_sql(
+    site: &Site,
+    path: &str,
+    statements: &str,
+    drops: &BTreeSet<String>,
+) -> Result<(Program, Changes, Option<Course>)> {
+    let (version, staging) = staging(site).await?;
     let release = release(site).await?;
-    let running = (query(site, ReadPlan).await?.version, parts_of(site, &release).await);
-    sql::plan(path.into(), statements.into(), release, drops.clone(), running).await.context("nothing was changed")
+    let running = sql::Running { parts: parts_of(site, &release).await, release, staging, version };
+    sql::plan(path.into(), statements.into(), drops.clone(), running).await.context("nothing was changed")
 }
 
 async fn prepare_and_ask(
     site: &Site,
     intent: Option<Intent>,
-    program: &Program,
+    (program, course): (&Program, Option<&Course>),
     is_rehearsal: bool,
 ) -> Result<(Option<ReleaseId>, Upgraded)> {
     let copy = match Vouched::of_plan(program)? {
@@ -153,13 +206,13 @@ async fn prepare_and_ask(
     let check = async || ask::<stored::Fit>(site, &copy, &launch(site), &question).await;
     let changes = check().await?.changes;
     let absent = distribute(site, program).await?;
-    let upgraded =
-        Upgraded { digest: program.digest.clone(), changes, absent, first_epoch: None, awaits_import: false };
+    let (digest, is_staged) = (program.digest.clone(), course.is_some_and(|it| it.staged.is_some()));
+    let upgraded = Upgraded { digest, changes, absent, first_epoch: None, awaits_import: false, is_staged };
     if is_rehearsal {
         return Ok((None, upgraded));
     }
     let (release, changes) =
-        site.for_operator(intent, async |meta| stored::upgrade(meta, program, check).await).await?;
+        site.for_operator(intent, async |meta| stored::upgrade_on(meta, program, course, check).await).await?;
     Ok((Some(release), Upgraded { changes, ..upgraded }))
 }
 
@@ -199,7 +252,11 @@ async fn first_checkpoint(site: &Site, id: ReleaseId, program: &Program) -> Resu
     while release.id < id || release.next.as_ref() == Some(program) {
         release = site.voters.watch(JobRelease, &release).await?;
     }
-    ensure!(release.program.as_ref() == Some(program), "another upgrade has taken this one's place");
+    // One that was staged may have switched already.
+    ensure!(
+        release.program.is_some_and(|it| it.digest == program.digest),
+        "another upgrade has taken this one's place"
+    );
     let (epoch, mut visible) = (next_checkpoint(site).await?, site.voters.query(Head).await?);
     // Whoever reads a view next must find the new one.
     while program.plan.is_some() && visible < epoch {

@@ -84,18 +84,20 @@ pub(crate) fn lay_out(
     }
     rejects::listed(&graph, rejects.into_stream()).count_by(rejects::REJECTS, |_| "malformed").write_to(ledger.table());
 
-    let outputs = || (plan.nodes.len()..).zip(&outputs);
+    let (all, outputs) = (&outputs, || (plan.nodes.len()..).zip(&outputs));
     let sent =
         Vec::from_iter(outputs().map(|(part, it)| publish::send(&graph, part, it, branch(&mut streams[it.node]))));
-    let views = outputs().filter(|(_, it)| it.topic.is_none() && !it.is_former);
+    let views = outputs().filter(|(_, it)| it.topic.is_none() && !it.is_former && !it.is_staged);
     let views = views.map(|(part, it)| (part, it.view.clone())).collect();
     // Workers of cluster version 1 have no such state.
     let lineage = (order != Order::Arrival).then(|| Lineage::new(pipeline));
     let origins = catch_up.is_third.then(|| Origins::of(pipeline, &plan));
-    let (health, judged) = health::judge(pipeline, &catch_up, graph.failures.into_stream(), views, (lineage, origins));
+    let staged = outputs().filter(|(_, it)| it.is_staged).map(|(part, it)| (part, it.view.name.clone())).collect();
+    let (health, judged) =
+        health::judge(pipeline, &catch_up, graph.failures.into_stream(), (views, staged), (lineage, origins));
     let mut judged = Some(judged);
     branch(&mut judged).write_to(ledger.table());
-    let topics = (!plan.sinks.is_empty()).then(|| Topics::new(pipeline));
+    let topics = all.iter().any(|it| it.topic.is_some() && !it.is_former).then(|| Topics::new(pipeline));
     let copying = Rc::new(Copying::new(&catch_up));
     for ((part, output), sent) in outputs().zip(sent) {
         // This puts the view in the stage in which its health is known.
@@ -111,8 +113,9 @@ pub(crate) fn lay_out(
         );
         match topics.as_ref().zip(output.topic.as_ref()) {
             _ if output.is_former => {}
+            Some(_) if output.awaits_place_in(all) => {}
             Some((topics, topic)) => sink::write(pipeline, edits, output, health.of(part), topics, topic),
-            None => edits.write_to(table::ViewTable::new(&ledger, &output.view)),
+            None => edits.write_to(table::ViewTable::new(&ledger, output)),
         }
     }
 }
@@ -145,10 +148,17 @@ impl Part {
 }
 
 impl Output {
+    /// What a refusal calls it.
+    pub fn title(&self) -> String {
+        self.topic.as_ref().map_or_else(|| format!("view {}", self.view.name), |it| format!("sink to {it}"))
+    }
+
     /// What the console calls it.
     pub fn label(&self) -> String {
-        let label =
-            self.topic.as_ref().map_or_else(|| format!("view {}", self.view.name), |it| format!("sink to {it}"));
-        if self.is_former { format!("former {label}, {}", self.state) } else { label }
+        match self.title() {
+            title if self.is_former => format!("former {title}, {}", self.state),
+            title if self.is_staged => format!("staged {title}"),
+            title => title,
+        }
     }
 }

@@ -13,7 +13,7 @@ use anyhow::Result;
 use weir::ledger::{Cells, Row, TableSchema};
 use weir::{Emitter, Environment, Pipeline, Stream};
 use weir_catalog::TokenRange;
-use weir_catalog::job::{EndReserve, Epoch, JobRelease};
+use weir_catalog::job::{EndReserve, Epoch, Generation, JobRelease, SwitchStaged};
 use weir_dialect::{SqlError, SqlState};
 use weir_engine::report::{Stoppage, StoppedView};
 use weir_engine::{BatchOperator, BatchOutput, BatchSetup, Maps};
@@ -83,12 +83,13 @@ impl Row for Directory {
     }
 }
 
-/// Keeps count of `failures`. Each of `views` comes with its part.
+/// Keeps count of `failures`. Each of the directory's `views` comes with its part, and so does the view's name of each
+/// output that is `staged`.
 pub(crate) fn judge(
     pipeline: &Pipeline,
     catch_up: &Rc<CatchUp>,
     failures: Stream<Failed>,
-    views: Vec<(usize, StoredView)>,
+    (views, staged): (Vec<(usize, StoredView)>, BTreeMap<usize, String>),
     (lineage, origins): (Option<Lineage>, Option<Origins>),
 ) -> (Health, Stream<Directory>) {
     let ((here, workers), health, keying) = (pipeline.share(), Health::default(), catch_up.clone());
@@ -118,6 +119,8 @@ pub(crate) fn judge(
                 health: health.clone(),
                 catch_up: catch_up.clone(),
                 views,
+                staged,
+                generation: pipeline.generation(),
                 lineage,
                 origins,
                 environment: pipeline.environment().clone(),
@@ -206,6 +209,8 @@ struct Judging {
     health: Health,
     catch_up: Rc<CatchUp>,
     views: Vec<(usize, StoredView)>,
+    staged: BTreeMap<usize, String>,
+    generation: Generation,
     /// The first epoch uses these up.
     lineage: Option<Lineage>,
     origins: Option<Origins>,
@@ -251,8 +256,13 @@ impl BatchOperator for Judging {
             true => output.wait(async move { meta.execute(ending).await }),
             false => !awaits_upgrade,
         };
-        self.epoch = self.epoch.next();
         self.catch_up.end_epoch(is_replaying, may_retire, &failing, |part| problems[part].is_none());
+        let is_whole = self.staged.keys().all(|&part| problems[part].is_none()) || planted("switch-waits-for-no-view");
+        if self.writes_directory && !self.staged.is_empty() && is_whole {
+            let (meta, switch) = (self.environment.meta.clone(), SwitchStaged(self.generation, self.epoch));
+            output.wait(async move { meta.execute(switch).await });
+        }
+        self.epoch = self.epoch.next();
         let views = &mut self.views;
         if let Some(origins) = self.origins.take().filter(|_| self.writes_directory) {
             origins.list(&self.catch_up, views);
@@ -262,12 +272,22 @@ impl BatchOperator for Judging {
             let has_new_table = |part| self.catch_up.duty(part).is_new || self.catch_up.duty(part).refills;
             lineage.trace(views.iter_mut().map(|(part, view)| (view, has_new_table(*part))).collect(), is_new, output);
         }
-        let stopped = views.iter().filter(|_| self.writes_directory).filter_map(|(part, view)| {
+        let shown = views.iter().map(|(part, view)| (part, &view.name));
+        let stopped = shown.chain(&self.staged).filter(|_| self.writes_directory).filter_map(|(part, name)| {
             let problem = problems[*part].as_ref()?;
             let cause = if *problem == catching_up { Stoppage::CatchingUp } else { Stoppage::failed(problem) };
-            Some(StoppedView { name: view.name.clone(), cause })
+            Some(StoppedView {
+                name: name.clone(),
+                cause: if self.staged.contains_key(part) { cause.staged() } else { cause },
+            })
         });
-        self.stopped.replace(stopped.collect());
+        // A sink comes right after its view.
+        let mut stopped = Vec::from_iter(stopped);
+        stopped.dedup_by(|one, other| one.name == other.name);
+        self.stopped.replace(stopped);
+        for &part in self.staged.keys().filter(|_| !planted("staged-output-holds-nothing-back")) {
+            problems[part] = Some(catching_up.clone());
+        }
         if self.writes_directory {
             for (part, StoredView { name, problem, .. }) in views.iter_mut() {
                 *problem = problems[*part].as_ref().map(|it| it.state.error(format!("\"{name}\" has no answer: {it}")));

@@ -14,14 +14,16 @@ use weir_views::{Plan, Relation, RelationKind, Role};
 
 use crate::catch_up::{NO_PARTIAL_PAST, whole_parts};
 use crate::order::{Order, keyed_topics};
-use crate::provenance;
 use crate::rejects::REJECTS;
 use crate::reserve::{FormerJob, Reserve};
+use crate::{provenance, staging};
 
 /// Begins a stored job. The plan inside has a version of its own.
 const HEADING: &str = "weir-sql-1:";
 /// Begins one that is followed by its [`Inheritance`], which takes cluster version 2.
 const HEIRS_HEADING: &str = "weir-sql-2:";
+/// Begins one that is also followed by the job that it is staged beside, which takes cluster version 3.
+const STAGED_HEADING: &str = "weir-sql-3:";
 /// A process is given the job in one variable of its environment, and Linux allows 128 KiB for each.
 const MOST_STORED_BYTES: usize = 120 << 10;
 /// The engine numbers a job's stages with one byte.
@@ -48,6 +50,9 @@ pub struct SqlJob {
     former_sinks: BTreeSet<String>,
     #[serde(skip)]
     inheritance: Inheritance,
+    /// The job whose views serve while this one is [staged](staging).
+    #[serde(skip)]
+    serving: Option<Box<SqlJob>>,
 }
 
 /// What a job keeps of earlier ones, in case an upgrade brings them back.
@@ -75,6 +80,8 @@ pub(crate) struct Output {
     pub first_release: u64,
     /// It is in reserve, and writes nothing.
     pub is_former: bool,
+    /// It writes nothing until the upgrade that adds it has switched.
+    pub is_staged: bool,
 }
 
 impl Output {
@@ -87,32 +94,34 @@ impl Output {
 impl SqlJob {
     /// Plans `statements`, or says what is wrong with them. The job takes over from `previous` as the cluster's `release`.
     pub fn plan(statements: &str, previous: Option<&SqlJob>, release: u64) -> Result<SqlJob> {
-        let plans = previous.iter().flat_map(|it| [&it.plan[..]].into_iter().chain(it.inheritance.reserve.plans()));
-        let plans = plans.map(Plan::from_bytes).collect::<Result<Vec<_>, _>>()?;
+        let plans = Vec::from_iter(previous.map(SqlJob::with_others).transpose()?.into_iter().flatten().map(|it| it.0));
         let (earlier, plan) = (plans.first(), Plan::after_all(&plans, statements)?);
         check_shape(&plan)?;
         let (mut names, mut names_made) = (BTreeMap::new(), previous.map_or(0, |it| it.names_made));
         let outputs = outputs(&plan, |view, signature| {
             let previous = previous.filter(|_| !earlier.iter().any(|earlier| view.moves_a_name(earlier)));
-            let name = previous.and_then(|it| it.names.get(signature).cloned()).unwrap_or_else(|| {
+            let name = previous.and_then(|it| it.serving().names.get(signature).or(it.names.get(signature)));
+            let name = name.cloned().unwrap_or_else(|| {
                 names_made += 1;
                 format!("{HIDDEN}{release}_{names_made}")
             });
             Some(names.entry(signature.to_owned()).or_insert(name).clone())
         })?;
         ensure!(!outputs.is_empty(), "the job would show nothing: add a CREATE MATERIALIZED VIEW");
+        let serving = previous.map(SqlJob::serving);
         for (topic, output) in outputs.iter().filter_map(|it| Some((it.topic.as_ref()?, it))) {
-            let first = match previous.filter(|it| it.sinks.contains(topic)) {
-                Some(previous) => previous.names.get(&first_name_of(topic)),
+            let first = match serving.filter(|it| it.sinks.contains(topic)) {
+                Some(serving) => serving.names.get(&first_name_of(topic)),
                 None => Some(&output.view.table).filter(|_| release > 0),
             };
             names.extend(first.map(|first| (first_name_of(topic), first.clone())));
         }
         let views = outputs.into_iter().map(|output| output.view.name).collect();
         let (sinks, partial_topics) = (plan.sinks.iter().map(|sink| sink.topic.clone()).collect(), BTreeSet::new());
-        let former_sinks = previous.map(|it| &it.former_sinks | &(&it.sinks - &sinks)).unwrap_or_default();
+        let former_sinks = serving.map(|it| &it.former_sinks | &(&it.sinks - &sinks)).unwrap_or_default();
         let (plan, inheritance) = (plan.to_bytes(), Inheritance::default());
-        let job = SqlJob { plan, names, names_made, views, partial_topics, sinks, former_sinks, inheritance };
+        let job =
+            SqlJob { plan, names, names_made, views, partial_topics, sinks, former_sinks, inheritance, serving: None };
         let job = job.traced(previous, release <= FIRST_RELEASE)?;
         ensure!(job.store().len() <= MOST_STORED_BYTES, "the plan is too large: put long lists of values in a source");
         Ok(job)
@@ -153,14 +162,39 @@ impl SqlJob {
         Ok(SqlJob { partial_topics, former_sinks: &self.former_sinks - &self.sinks, ..self })
     }
 
-    /// Has it keep a way back to the `previous` job, unless the upgrade `drops` that. It then needs cluster version 2.
+    /// Has it follow the `previous` job at cluster version 3. It is staged if it changes a view or a sink, unless the upgrade
+    /// `drops` the way back.
     ///
     /// `parts` is the state `the job's parts` as JSON, if the previous job has taken over and that could be read.
-    pub fn inheriting(mut self, previous: &SqlJob, parts: Option<&str>, drops: &BTreeSet<String>) -> Result<SqlJob> {
-        let (old, new, whole) = (previous.read()?, self.read()?, parts.map(whole_parts).transpose()?);
-        let mut reserve = previous.inheritance.reserve.hand_on((&old.0, &old.1), (&new.0, &new.1), whole.as_ref())?;
+    pub fn succeeding(mut self, previous: &SqlJob, parts: Option<&str>, drops: &BTreeSet<String>) -> Result<SqlJob> {
+        let (serving, whole) = (previous.serving(), parts.map(whole_parts).transpose()?);
+        let (old, Inheritance { reserve, .. }) = (serving.read()?, &serving.inheritance);
+        let running = || reserve.hand_on((&old.0, &old.1), (&old.0, &old.1), whole.as_ref());
+        if previous.serving.is_none() && !running()?.jobs.is_empty() {
+            return self.inheriting(previous, parts, drops);
+        } else if Waiver::WayBack.is_in(drops) || !staging::changes_any(&old.1, &self.read()?.1, whole.as_ref()) {
+            return self.inheriting(previous, parts, &[Waiver::WayBack.to_string()].into());
+        }
+        let mut states = reserve.states.clone();
+        states.retain(|table, _| self.has_table(table));
+        self.serving = Some(Box::new(serving.clone()));
+        self.inherit(previous, Reserve { jobs: Vec::new(), states })
+    }
+
+    /// The same at cluster version 2, where it keeps the way back in a reserve.
+    pub fn inheriting(self, previous: &SqlJob, parts: Option<&str>, drops: &BTreeSet<String>) -> Result<SqlJob> {
+        let serving = previous.serving();
+        let (old, new, whole) = (serving.read()?, self.read()?, parts.map(whole_parts).transpose()?);
+        let mut reserve = serving.inheritance.reserve.hand_on((&old.0, &old.1), (&new.0, &new.1), whole.as_ref())?;
         reserve.jobs.retain(|_| !Waiver::WayBack.is_in(drops));
-        let keyed_topics = &previous.inheritance.keyed_topics | &keyed_topics(&old.0);
+        // An output that was staged has a state of its own.
+        reserve.states.retain(|table, _| serving.has_table(table) || !previous.has_table(table));
+        self.inherit(previous, reserve)
+    }
+
+    fn inherit(mut self, previous: &SqlJob, reserve: Reserve) -> Result<SqlJob> {
+        let serving = previous.serving();
+        let keyed_topics = &serving.inheritance.keyed_topics | &keyed_topics(&serving.read()?.0);
         self.inheritance = Inheritance { reserve, keyed_topics };
         // It may have taken over states.
         self = self.traced(Some(previous), false)?;
@@ -173,9 +207,23 @@ impl SqlJob {
         Ok(self)
     }
 
+    fn has_table(&self, table: &str) -> bool {
+        self.names.values().any(|name| name == table)
+    }
+
+    /// The job whose views can be read while this one runs.
+    pub fn serving(&self) -> &SqlJob {
+        self.serving.as_deref().unwrap_or(self)
+    }
+
+    /// What runs once it has switched, if it is staged.
+    pub fn switched(&self) -> Option<SqlJob> {
+        self.serving.is_some().then(|| SqlJob { serving: None, ..self.clone() })
+    }
+
     /// Notes where its parts come from. Without a `previous` job in SQL, it may be the cluster's `first`.
     fn traced(self, previous: Option<&SqlJob>, is_first: bool) -> Result<SqlJob> {
-        let (forerunners, (mut plan, outputs)) = (previous.map(SqlJob::with_reserve).transpose()?, self.read()?);
+        let (forerunners, (mut plan, outputs)) = (previous.map(SqlJob::with_others).transpose()?, self.read()?);
         plan.provenance = Some(provenance::trace(&forerunners.unwrap_or_default(), (&plan, &outputs), is_first));
         Ok(SqlJob { plan: plan.to_bytes(), ..self })
     }
@@ -187,9 +235,10 @@ impl SqlJob {
 
     /// What the catalog keeps.
     pub fn store(&self) -> String {
-        let (heading, bytes) = match self.inheritance == Inheritance::default() {
-            true => (HEADING, postcard::to_stdvec(self)),
-            false => (HEIRS_HEADING, postcard::to_stdvec(&(self, &self.inheritance))),
+        let (heading, bytes) = match &self.serving {
+            Some(old) => (STAGED_HEADING, postcard::to_stdvec(&(self, &self.inheritance, old, &old.inheritance))),
+            None if self.inheritance == Inheritance::default() => (HEADING, postcard::to_stdvec(self)),
+            None => (HEIRS_HEADING, postcard::to_stdvec(&(self, &self.inheritance))),
         };
         let bytes = bytes.expect("a vector takes every write");
         heading.to_owned() + &BASE64_STANDARD.encode(zstd::encode_all(&bytes[..], 9).expect("so it does here"))
@@ -197,12 +246,17 @@ impl SqlJob {
 
     /// Reads that, and plans nothing again.
     pub fn load(stored: &str) -> Result<SqlJob> {
-        let heirs = stored.strip_prefix(HEIRS_HEADING);
-        let text = heirs.or(stored.strip_prefix(HEADING)).context("a later release of Weir has planned the job")?;
+        let mut headings = [HEADING, HEIRS_HEADING, STAGED_HEADING].into_iter();
+        let found = headings.find_map(|heading| Some((heading, stored.strip_prefix(heading)?)));
+        let (heading, text) = found.context("a later release of Weir has planned the job")?;
         let bytes = zstd::decode_all(&BASE64_STANDARD.decode(text)?[..])?;
-        let (mut job, rest): (SqlJob, _) = postcard::take_from_bytes(&bytes)?;
-        if heirs.is_some() {
-            job.inheritance = postcard::from_bytes(rest)?;
+        let (mut job, mut rest): (SqlJob, _) = postcard::take_from_bytes(&bytes)?;
+        if heading != HEADING {
+            (job.inheritance, rest) = postcard::take_from_bytes(rest)?;
+        }
+        if heading == STAGED_HEADING {
+            let (serving, inheritance) = postcard::from_bytes(rest)?;
+            job.serving = Some(Box::new(SqlJob { inheritance, ..serving }));
         }
         Plan::from_bytes(&job.plan)?;
         Ok(job)
@@ -228,7 +282,10 @@ impl SqlJob {
     pub fn lay_out_by(&self, order: Order, pipeline: &Pipeline) {
         let has_ledger = pipeline.environment().connections.postgres.is_none();
         assert!(has_ledger, "a job in SQL writes to Weir's own ledger, and cannot have the setting `postgres`");
-        let parts = self.read().and_then(|(plan, outputs)| self.inheritance.reserve.beside(plan, outputs));
+        let parts = self.read().and_then(|(plan, outputs)| match &self.serving {
+            Some(serving) => Ok(staging::beside((plan, outputs), serving.read()?)),
+            None => self.inheritance.reserve.beside(plan, outputs),
+        });
         crate::graph::lay_out(
             pipeline,
             parts.expect("they have been checked"),
@@ -238,9 +295,10 @@ impl SqlJob {
         );
     }
 
-    /// Its own plan and outputs, and then those that it keeps in reserve, newest first.
-    fn with_reserve(&self) -> Result<Vec<(Plan, Vec<Output>)>> {
-        [self.read()].into_iter().chain(self.inheritance.reserve.jobs.iter().rev().map(FormerJob::read)).collect()
+    /// The plan and outputs of the job that serves, then those in its reserve, newest first, and then any that are staged.
+    fn with_others(&self) -> Result<Vec<(Plan, Vec<Output>)>> {
+        let reserve = self.serving().inheritance.reserve.jobs.iter().rev().map(FormerJob::read);
+        [self.serving().read()].into_iter().chain(reserve).chain(self.serving.iter().map(|_| self.read())).collect()
     }
 
     fn read(&self) -> Result<(Plan, Vec<Output>)> {
@@ -297,7 +355,16 @@ pub(crate) fn outputs(plan: &Plan, mut name_of: impl FnMut(&Relation, &str) -> O
             let key_may_be_null = key.iter().flatten().any(|&column| nullable[relation.node][column]);
             let (problem, changed_in, sources) = Default::default();
             let view = StoredView { name, table, columns, key, problem, changed_in, key_may_be_null, sources };
-            outputs.push(Output { node, view, topic, signature, state, first_release: 0, is_former: false });
+            outputs.push(Output {
+                node,
+                view,
+                topic,
+                signature,
+                state,
+                first_release: 0,
+                is_former: false,
+                is_staged: false,
+            });
         }
     }
     Ok(outputs)

@@ -34,6 +34,7 @@ mod reserve;
 mod sightings;
 mod sink;
 mod source;
+mod staging;
 mod starts;
 mod steps;
 mod table;

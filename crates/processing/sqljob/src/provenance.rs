@@ -58,6 +58,15 @@ pub(crate) fn trace(
     Provenance { unproved, to_prove, returning, is_unbroken, began_in_sql }
 }
 
+/// Has `plan` say which parts are unproved of those that only the `other` job has, which runs beside it.
+pub(crate) fn add_unproved((plan, outputs): (&mut Plan, &[Output]), other: (&Plan, &[Output])) {
+    let own = BTreeSet::from_iter(parts_of(plan, outputs));
+    let is_unproved = |part: &String| other.0.provenance.as_ref().is_none_or(|it| it.unproved.contains(part));
+    if let Some(provenance) = &mut plan.provenance {
+        provenance.unproved.extend(parts_of(other.0, other.1).filter(|part| !own.contains(part) && is_unproved(part)));
+    }
+}
+
 /// Whether a job of an earlier release with these `outputs` still shows that the cluster began with it.
 pub(crate) fn began_in_sql(outputs: &[Output]) -> bool {
     outputs.iter().any(|it| release_in(&it.state) <= FIRST_RELEASE)

@@ -33,6 +33,7 @@ const BACKFILL_TURNS: u32 = 8;
 const OLD_SOURCES: &str =
     "if only the old sources need records that are gone, upgrade to the same file with `--drop 'way back'`";
 const WAY_BACK: &str = "a changed view cannot catch up, and an upgrade to the old file would bring the old one back";
+const CANCEL: &str = "a changed view cannot catch up, and `weir upgrade --cancel` would let the old one go on";
 
 /// Shown to the simulator after each read of so many records of history, so that a test can make a replay last.
 #[doc(hidden)]
@@ -401,9 +402,11 @@ impl<D: Decoder<Output = Read>> ReplayingReader<D> {
         let outcome = ready!(self.reader.as_mut().expect("it has been opened").poll_read(task, records));
         let Sources { catch_up, all, .. } = &*self.sources;
         let starts_later = || all.iter().all(|(part, it)| it.start.is_some() || catch_up.parts[*part].is_former);
+        let has_later_start = || all.iter().any(|(_, it)| it.start.is_some());
         outcome.map_err(|error| match is_replaying {
             true => self.explain(error),
             false if catch_up.has_reserve() && starts_later() => error.context(OLD_SOURCES),
+            false if catch_up.is_staged && has_later_start() => error.context(OLD_SOURCES),
             false => error,
         })?;
         self.live_reads = self.live_reads.saturating_add(1);
@@ -431,7 +434,11 @@ impl<D: Decoder<Output = Read>> ReplayingReader<D> {
     }
 
     fn explain(&self, error: anyhow::Error) -> anyhow::Error {
-        if self.sources.catch_up.has_reserve() { error.context(WAY_BACK) } else { error }
+        match &self.sources.catch_up {
+            catch_up if catch_up.is_staged => error.context(CANCEL),
+            catch_up if catch_up.has_reserve() => error.context(WAY_BACK),
+            _ => error,
+        }
     }
 }
 

@@ -1,4 +1,5 @@
-//! The way back from an upgrade: which parts of earlier jobs a job keeps up to date, without showing them.
+//! The way back from an upgrade at cluster version 2, which cannot [stage](crate::staging) one: which parts of earlier jobs
+//! a job keeps up to date, without showing them.
 //!
 //! Records can expire while a changed view reads its topic again, and then only the old view's state has them. So that
 //! stays in *reserve* until each changed source and view has an answer. An upgrade back finds those parts kept.
@@ -88,26 +89,13 @@ impl Reserve {
         Ok(next)
     }
 
-    /// As they are stored, newest first.
-    pub fn plans(&self) -> impl Iterator<Item = &[u8]> {
-        self.jobs.iter().rev().map(|job| &job.plan[..])
-    }
-
     /// Adds it to the job's own `plan` and `outputs`.
     pub fn beside(&self, mut plan: Plan, mut outputs: Vec<Output>) -> Result<Parts> {
         let (own_nodes, mut changed) = (plan.nodes.len(), BTreeSet::new());
-        let mut places: BTreeMap<u128, usize> = plan.nodes.iter().map(|node| node.id).zip(0..).collect();
         for job in &self.jobs {
             let (former, former_outputs) = job.read()?;
-            for (node, is_needed) in
-                former.nodes.iter().zip(former.needed_by(former.relations.iter().map(Relation::node_for_readers)))
-            {
-                if is_needed && *places.entry(node.id).or_insert(plan.nodes.len()) == plan.nodes.len() {
-                    let mut copy = node.clone();
-                    copy.inputs.iter_mut().for_each(|input| *input = places[&former.nodes[*input].id]);
-                    plan.nodes.push(copy);
-                }
-            }
+            let places =
+                graft(&mut plan, &former, former.needed_by(former.relations.iter().map(Relation::node_for_readers)));
             for output in former_outputs.into_iter().filter(Output::holds_its_rows) {
                 if outputs.iter().all(|it| it.state != output.state) {
                     outputs.push(Output { node: places[&former.nodes[output.node].id], is_former: true, ..output });
@@ -160,6 +148,19 @@ impl FormerJob {
         let states = kept.map(|it| (it.signature, it.state)).collect();
         Ok((!plan.relations.is_empty()).then(|| FormerJob { plan: plan.to_bytes(), states, release: self.release }))
     }
+}
+
+/// Adds to `plan` those nodes of `other` that are `needed`, unless it has them. Gives the place of each node by its id.
+pub(crate) fn graft(plan: &mut Plan, other: &Plan, needed: impl IntoIterator<Item = bool>) -> BTreeMap<u128, usize> {
+    let mut places: BTreeMap<u128, usize> = plan.nodes.iter().map(|node| node.id).zip(0..).collect();
+    for (node, is_needed) in other.nodes.iter().zip(needed) {
+        if is_needed && *places.entry(node.id).or_insert(plan.nodes.len()) == plan.nodes.len() {
+            let mut copy = node.clone();
+            copy.inputs.iter_mut().for_each(|input| *input = places[&other.nodes[*input].id]);
+            plan.nodes.push(copy);
+        }
+    }
+    places
 }
 
 fn topic_of(relation: &Relation) -> Option<&String> {

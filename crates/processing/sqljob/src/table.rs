@@ -5,8 +5,9 @@ use datafusion::arrow::array::{Array, ArrayRef, AsArray};
 use datafusion::arrow::datatypes::{Decimal128Type, Float64Type, Int64Type, TimestampMicrosecondType};
 use weir::Destination;
 use weir::ledger::{Cells, ColumnType, Ledger, Table};
-use weir_sql::views::{Cell, StoredColumn, StoredView};
+use weir_sql::views::{Cell, StoredColumn};
 
+use crate::job::Output;
 use crate::publish::Edits;
 
 pub(crate) struct ViewTable {
@@ -16,14 +17,15 @@ pub(crate) struct ViewTable {
 }
 
 impl ViewTable {
-    pub fn new(ledger: &Ledger, view: &StoredView) -> ViewTable {
-        ViewTable { name: view.name.clone(), cells: view.cells(), table: ledger.table_of(view.schema()) }
+    pub fn new(ledger: &Ledger, Output { view, is_staged, .. }: &Output) -> ViewTable {
+        let name = format!("{}table {}", if *is_staged { "staged " } else { "" }, view.name);
+        ViewTable { name, cells: view.cells(), table: ledger.table_of(view.schema()) }
     }
 }
 
 impl Destination<Edits> for ViewTable {
     fn name(&self) -> String {
-        format!("table {}", self.name)
+        self.name.clone()
     }
 
     fn has_key(&self) -> bool {

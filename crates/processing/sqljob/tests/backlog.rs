@@ -20,6 +20,7 @@ fn unpaid(more_sources: &str, is_paid: &str) -> String {
 fn a_view_of_a_new_or_returning_source_waits_for_its_backlog_through_a_rescale() {
     let story = async |simulation: Simulation| {
         let trial = Trial::start(&simulation, settings(), &unpaid("", "id >= 0")).await;
+        trial.keeps_reserves.set(true);
         trial.cluster.log().create_topic("payments", PARTITIONS as i32).await.unwrap();
         let mut unread = Vec::new();
         for ids in [0..20, 20..40] {

@@ -43,9 +43,9 @@ impl Trial {
                 }
             }
             let listed = snapshot.rows(&Scan { projection: Some(vec![0, 1, 2]), ..Scan::of("rejects") }).await.unwrap();
-            // A source that is changed judges all of its records again.
+            // A source that is changed judges all of its records again, even while it is staged.
             let sources = |job: usize| self.jobs.borrow()[job].0.split("VIEW").next().unwrap().to_owned();
-            if (0..job).all(|earlier| sources(earlier) == sources(job)) {
+            if (0..job).chain(self.staged.borrow().clone()).all(|other| sources(other) == sources(job)) {
                 assert_eq!(listed.len(), *rejects, "rejects is wrong in {epoch}");
             }
         }

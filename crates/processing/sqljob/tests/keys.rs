@@ -149,6 +149,7 @@ fn rows_and_records_of_cluster_version_1_give_way_to_later_ones() {
 fn without_stamps_what_was_read_at_cluster_version_1_comes_before_all_that_is_sent_later() {
     let story = async |simulation: Simulation| {
         let mut story = Story::start(&simulation, Some(Order::Arrival)).await;
+        story.trial.keeps_reserves.set(true);
         story.change(1.0).await;
         story.check().await;
         story.trial.order.set(Some(Order::Sightings));
@@ -224,6 +225,7 @@ fn a_changed_source_is_refused_if_nobody_has_noted_the_order_of_a_keys_records()
         check_seeds(0..1, async move |simulation| {
             let (statements, job) = plan(&first, &[]);
             let trial = Trial::running(&simulation, settings(), statements, job, before).await;
+            trial.keeps_reserves.set(true);
             let mut story = Story { trial, latest: BTreeMap::new() };
             for _ in 0..2 {
                 story.change(1.0).await;

@@ -15,6 +15,7 @@ mod repeats;
 mod replays;
 mod rules;
 mod sinks;
+mod staging;
 mod starts;
 mod stored;
 mod stories;

@@ -25,6 +25,7 @@ pub async fn listed(trial: &Trial) -> usize {
 fn going_back_lists_what_only_the_old_source_rejects_though_no_way_back_is_kept() {
     check_seeds(0..1, async |simulation| {
         let trial = Trial::start(&simulation, settings(), TOTAL).await;
+        trial.keeps_reserves.set(true);
         send(&trial, 10, "1").await;
         trial.upgrade(&TOTAL.replace("BIGINT", "NUMERIC(10, 2)").replace("/ 1", "/ 0")).await.unwrap();
         trial.view("total").await.unwrap_err();

@@ -74,7 +74,14 @@ fn plan(simulation: &Simulation) -> Record {
     (format!(r#"{{"customer":{customer}}}"#), simulation.chance(0.8).then_some(value))
 }
 
-async fn storm(simulation: Simulation, has_upgrades: bool) {
+#[derive(Clone, Copy, PartialEq)]
+enum Upgrades {
+    None,
+    WithReserves,
+    Staged,
+}
+
+async fn storm(simulation: Simulation, upgrades: Upgrades) {
     let (memory_budget, batch_records) = (simulation.pick(&[64 << 10, 1 << 30]), simulation.pick(&[1, 5, 512]));
     let (mut has_note, mut choices) = (false, [0; VIEWS.len()]);
     let trial = Trial::start(
@@ -83,24 +90,41 @@ async fn storm(simulation: Simulation, has_upgrades: bool) {
         &statements(has_note, &choices),
     )
     .await;
+    trial.keeps_reserves.set(upgrades == Upgrades::WithReserves);
+    // A staged upgrade never switches while one of its views fails.
+    let settle = async || {
+        if upgrades == Upgrades::Staged {
+            simulation.sleep(Duration::from_secs(20)).await;
+            trial.cancel().await;
+        }
+        trial.settle().await
+    };
     for _ in 0..10 {
         for _ in 0..3 {
             trial.send("events", (0..simulation.number(0..=30)).map(|_| event(&simulation))).await;
             trial.send("plans", (0..simulation.number(0..=5)).map(|_| plan(&simulation))).await;
             simulation.sleep(simulation.duration(Duration::ZERO..Duration::from_secs(3))).await;
         }
-        match simulation.number(0..=if has_upgrades { 7 } else { 3 }) {
+        match simulation.number(0..=[3, 7, 9][upgrades as usize]) {
             0 => trial.cluster.crash_a_machine(),
             1 => trial.rescale(simulation.number(1..=5) as usize),
             2 => simulation.crash_at(simulation.pick(&["worker-after-snapshot", "sink-between-commits"])),
-            3 => _ = trial.settle().await,
-            _ => {
+            3 => _ = settle().await,
+            8 => _ = trial.cancel().await,
+            dice => {
                 has_note ^= simulation.chance(0.15);
                 choices.iter_mut().filter(|_| simulation.chance(0.3)).for_each(|it| *it = simulation.number(0..=3));
-                let refusal = trial.upgrade(&statements(has_note, &choices)).await.err();
-                assert!(refusal.as_ref().is_none_or(|it| it.contains("still catching up")), "{refusal:?}");
+                let dropped = if dice == 9 { "way back" } else { "nothing" };
+                let refusal = trial.upgrade_dropping(&statements(has_note, &choices), dropped).await.err();
+                let is_just = |it: &String| {
+                    it.contains("still catching up") || upgrades == Upgrades::Staged && it.contains("being planned")
+                };
+                assert!(refusal.as_ref().is_none_or(is_just), "{refusal:?}");
             }
         }
+    }
+    if upgrades == Upgrades::Staged {
+        settle().await;
     }
     assert!(trial.judge().await.answers > 100);
 
@@ -114,13 +138,19 @@ async fn storm(simulation: Simulation, has_upgrades: bool) {
 
 #[test]
 fn every_epoch_is_the_batch_answer_through_crashes_and_rescales() {
-    let reached = check_seeds(0..8, async |simulation| storm(simulation, false).await).reached;
+    let reached = check_seeds(0..8, async |simulation| storm(simulation, Upgrades::None).await).reached;
     assert!(reached["operator-gets-an-epoch-in-pieces"] > 0 && reached["view-holds-changes-back"] > 0);
 }
 
 #[test]
 fn every_epoch_is_the_batch_answer_through_upgrades_too() {
-    check_seeds(100..108, async |simulation| storm(simulation, true).await);
+    check_seeds(100..108, async |simulation| storm(simulation, Upgrades::WithReserves).await);
+}
+
+#[test]
+fn every_epoch_is_the_batch_answer_through_staged_upgrades_and_their_cancellations() {
+    let reached = check_seeds(200..208, async |simulation| storm(simulation, Upgrades::Staged).await).reached;
+    assert!(reached["staged-upgrade-switches"] > 0);
 }
 
 #[test]
@@ -133,7 +163,8 @@ fn planted_bugs_are_caught() {
         "views-padded-row-stays",
         "views-rank-forgets-runners-up",
     ] {
-        PlantedBug::new(bug, "is wrong").assert_caught(0..8, async |simulation| storm(simulation, false).await);
+        PlantedBug::new(bug, "is wrong")
+            .assert_caught(0..8, async |simulation| storm(simulation, Upgrades::None).await);
     }
     for bug in [
         "kept-part-takes-history",
@@ -141,6 +172,7 @@ fn planted_bugs_are_caught() {
         "history-keeps-its-repeats",
         "state-gives-no-history",
     ] {
-        PlantedBug::new(bug, "is wrong").assert_caught(100..108, async |simulation| storm(simulation, true).await);
+        PlantedBug::new(bug, "is wrong")
+            .assert_caught(100..108, async |simulation| storm(simulation, Upgrades::WithReserves).await);
     }
 }

@@ -6,8 +6,9 @@ use std::time::Duration;
 
 use base64::prelude::{BASE64_STANDARD, Engine};
 use kafka_protocol::messages::{DeleteTopicsRequest, TopicName};
+use weir::ask::Changes;
 use weir::{Job, Pipeline, Settings};
-use weir_catalog::job::{Epoch, JobRelease};
+use weir_catalog::job::{CancelStaged, Course, Epoch, JobRelease, ReadStaging, Staged, Successor};
 use weir_dialect::SqlError;
 use weir_engine::stored::{Lookup, look_up};
 use weir_kafka::{BatchReader, Consumer, Position, Producer, TopicPartition, partition_for_key};
@@ -31,8 +32,12 @@ pub struct Trial {
     reader: Reader,
     /// Unless the jobs choose for themselves.
     pub order: Cell<Option<Order>>,
+    /// Whether upgrades are planned as at cluster version 2, and so keep a reserve. It runs on once the version is raised.
+    pub keeps_reserves: Cell<bool>,
     /// The statements of each job, and its plan. The ledger shows the job `N` by an empty view, `job_N`.
     pub jobs: RefCell<Vec<(String, SqlJob)>>,
+    /// The numbers of those whose upgrades were staged.
+    pub staged: RefCell<Vec<usize>>,
     /// By topic and partition.
     pub sent: RefCell<BTreeMap<(String, i64), Vec<Record>>>,
     /// Where the next topic of each deleted name must begin.
@@ -82,8 +87,8 @@ impl Trial {
         let jobs = RefCell::new(vec![(statements, job.clone())]);
         let cluster = TestCluster::on_with(simulation.clone(), settings, lay_out(job, order)).await;
         let reader = Reader::new(simulation.host(), cluster.tool().meta, cluster.tool().store);
-        let trial =
-            Trial { cluster, reader, order: order.into(), jobs, sent: RefCell::default(), origins: RefCell::default() };
+        let (keeps_reserves, staged, sent, origins) = Default::default();
+        let trial = Trial { cluster, reader, order: order.into(), keeps_reserves, jobs, staged, sent, origins };
         trial.settle().await;
         trial
     }
@@ -94,13 +99,39 @@ impl Trial {
     }
 
     pub async fn upgrade_dropping(&self, statements: &str, dropped: &str) -> Result<(), String> {
-        self.take_over(self.plan_next(statements, dropped).await?, dropped).await
+        let revision = self.follow_switch().await;
+        self.take_over(self.plan_next(statements, dropped).await?, dropped, Some(revision)).await
+    }
+
+    /// Says whether there was a staged upgrade to cancel. Returns once the old job has taken over.
+    pub async fn cancel(&self) -> bool {
+        if self.cluster.tool().meta.execute(CancelStaged).await.is_err() {
+            return false;
+        }
+        let serving = self.jobs.borrow().last().unwrap().1.serving().clone();
+        let statements = self.jobs.borrow().iter().find(|(_, job)| job.views() == serving.views()).unwrap().0.clone();
+        self.await_takeover((statements, serving)).await;
+        true
+    }
+
+    /// Brings the newest of its jobs up to date, and gives the revision of that.
+    pub async fn follow_switch(&self) -> u64 {
+        let (staging, mut jobs) = (self.cluster.tool().meta.query(ReadStaging).await, self.jobs.borrow_mut());
+        let (_, newest) = jobs.last_mut().unwrap();
+        if let Some(switched) = newest.switched().filter(|_| staging.staged.is_none()) {
+            *newest = switched;
+        }
+        staging.revision
     }
 
     /// Upgrades as 0.3.0 did, and lets new views lack the expired records of `topic`.
     pub async fn upgrade_as_0_3_0(&self, statements: &str, topic: &str) -> Result<(), String> {
-        let (statements, job) = self.plan_next(statements, "nothing").await?;
-        self.take_over((statements, as_of_0_3_0(&job, &[topic])), &format!("expired records of {topic}")).await
+        self.follow_switch().await;
+        let kept_reserves = self.keeps_reserves.replace(true);
+        let planned = self.plan_next(statements, "nothing").await;
+        self.keeps_reserves.set(kept_reserves);
+        let (statements, job) = planned?;
+        self.take_over((statements, as_of_0_3_0(&job, &[topic])), &format!("expired records of {topic}"), None).await
     }
 
     pub async fn plan_next(&self, statements: &str, dropped: &str) -> Result<(String, SqlJob), String> {
@@ -110,19 +141,34 @@ impl Trial {
         if self.order.get() != Some(Order::Arrival) {
             let is_settled = self.cluster.tool().meta.query(JobRelease).await.next.is_none();
             let parts = self.look_up("the job's parts", "0").await.filter(|_| is_settled);
-            job = SqlJob::load(&job.inheriting(&previous, parts.as_deref(), &drops).unwrap().store()).unwrap();
+            let follow = if self.keeps_reserves.get() { SqlJob::inheriting } else { SqlJob::succeeding };
+            job = SqlJob::load(&follow(job, &previous, parts.as_deref(), &drops).unwrap().store()).unwrap();
         }
         Ok((statements, job))
     }
 
-    async fn take_over(&self, (statements, job): (String, SqlJob), dropped: &str) -> Result<(), String> {
-        let drops = [weir::ask::Changes::ANY_PART, dropped];
-        let upgrading = self.cluster.upgrade(lay_out(job.clone(), self.order.get()), &drops);
-        upgrading.await.map_err(|error| format!("{error:#}"))?;
-        self.jobs.borrow_mut().push((statements, job));
+    pub async fn take_over(
+        &self,
+        (statements, job): (String, SqlJob),
+        dropped: &str,
+        revision: Option<u64>,
+    ) -> Result<(), String> {
+        let install = |job: &SqlJob, dropped| {
+            self.cluster.install(Job::new(lay_out(job.clone(), self.order.get())), &[Changes::ANY_PART, dropped])
+        };
+        let alone = |job: &SqlJob| Successor { program: install(job, "nothing"), writes_topics: job.has_sinks() };
+        let staged = job.switched().map(|new| Staged { forward: alone(&new), back: alone(job.serving()) });
+        let (program, course) = (install(&job, dropped), revision.map(|revision| Course { revision, staged }));
+        self.cluster.upgrade_on(&program, course.as_ref()).await.map_err(|error| format!("{error:#}"))?;
+        self.await_takeover((statements, job)).await;
+        Ok(())
+    }
+
+    async fn await_takeover(&self, job: (String, SqlJob)) {
+        self.staged.borrow_mut().extend(job.1.switched().map(|_| self.jobs.borrow().len()));
+        self.jobs.borrow_mut().push(job);
         self.until("the job is upgraded", async || self.cluster.tool().meta.query(JobRelease).await.next.is_none())
             .await;
-        Ok(())
     }
 
     /// The value that the latest checkpoint has, as JSON.
@@ -186,7 +232,8 @@ impl Trial {
 
     /// Waits for an epoch of the newest job that has all records, old and new.
     pub async fn settle(&self) -> Epoch {
-        let marker = format!("job_{}", self.jobs.borrow().len() - 1);
+        let marker =
+            self.jobs.borrow().last().unwrap().1.views().iter().find(|it| it.starts_with("job_")).unwrap().clone();
         self.until("all is committed", async || {
             let snapshot = self.snapshot().await;
             let (has_caught_up, covered) = (read_view(&snapshot, &marker).await.is_ok(), covered(&snapshot).await);
@@ -196,6 +243,7 @@ impl Trial {
                 && self.sent.borrow().iter().all(|(place, sent)| covered.get(place) == Some(&end(&place.0, sent)))
         })
         .await;
+        self.follow_switch().await;
         self.cluster.commit().await
     }
 

@@ -1,4 +1,4 @@
-//! An upgrade can be undone until its changed views have an answer, whatever the log still has.
+//! An upgrade that keeps a reserve can be undone until its changed views have an answer, whatever the log still has.
 
 use std::cell::Cell;
 use std::time::Duration;
@@ -17,7 +17,7 @@ use crate::trial::{PARTITIONS, Record, Trial, lay_out, settings, view};
 const TOTAL: &str = "CREATE SOURCE events (id BIGINT NOT NULL) WITH (topic = 'events');
     CREATE MATERIALIZED VIEW total AS SELECT sum(id) FROM events";
 /// It has a view with state, one whose rows no node has, a sink of that, and one with a primary key.
-const OLD: &str = "
+pub const OLD: &str = "
     CREATE SOURCE events (id BIGINT NOT NULL) WITH (topic = 'events', dedup_by = 'id', dedup_for = '1 day');
     CREATE SOURCE plans (id BIGINT PRIMARY KEY) WITH (topic = 'plans');
     CREATE MATERIALIZED VIEW total AS SELECT sum(id + 0) FROM events;
@@ -28,11 +28,17 @@ const OLD: &str = "
 const SHARES: &str = "CREATE VIEW counts AS SELECT id, count(*) AS n FROM events GROUP BY id;
     CREATE MATERIALIZED VIEW shares AS SELECT id, n + id AS share FROM counts";
 
+async fn with_reserves(simulation: &Simulation, settings: weir::Settings, statements: &str) -> Trial {
+    let trial = Trial::start(simulation, settings, statements).await;
+    trial.keeps_reserves.set(true);
+    trial
+}
+
 fn event(id: u64) -> Record {
     (id.to_string(), Some(format!(r#"{{"id":{id}}}"#)))
 }
 
-async fn send(trial: &Trial, ids: impl IntoIterator<Item = u64> + Clone) {
+pub async fn send(trial: &Trial, ids: impl IntoIterator<Item = u64> + Clone) {
     for topic in ["events", "plans"] {
         trial.send(topic, ids.clone().into_iter().map(event)).await;
     }
@@ -63,7 +69,7 @@ async fn states(trial: &Trial, savepoint: &str) -> (usize, usize) {
 #[test]
 fn a_changed_view_can_be_changed_back_if_its_records_expire_while_it_catches_up() {
     check_seeds(0..1, async |simulation| {
-        let trial = Trial::start(&simulation, settings(), TOTAL).await;
+        let trial = with_reserves(&simulation, settings(), TOTAL).await;
         trial.send("events", (0..90_000).map(event)).await;
         let before = trial.view("total").await.unwrap();
         let slowed = simulation.clone();
@@ -100,7 +106,7 @@ fn old_views_and_sources_miss_no_record_for_as_long_as_their_successors_fail() {
     ];
     for (seed, changed) in (0..).zip(other_sources) {
         let story = async move |simulation: Simulation| {
-            let trial = Trial::start(&simulation, settings(), OLD).await;
+            let trial = with_reserves(&simulation, settings(), OLD).await;
             send(&trial, 0..4).await;
             trial.upgrade(&changed).await.unwrap();
             send(&trial, [3, 4]).await;
@@ -138,7 +144,7 @@ fn old_views_and_sources_miss_no_record_for_as_long_as_their_successors_fail() {
 #[test]
 fn old_state_goes_once_the_new_views_have_an_answer_and_its_parts_with_the_next_upgrade() {
     check_seeds(0..1, async |simulation| {
-        let (trial, new) = (Trial::start(&simulation, settings(), OLD).await, OLD.replace("BIGINT", "INT"));
+        let (trial, new) = (with_reserves(&simulation, settings(), OLD).await, OLD.replace("BIGINT", "INT"));
         send(&trial, 0..4).await;
         let (all, filled) = states(&trial, "old").await;
         trial.upgrade(&new).await.unwrap();
@@ -159,7 +165,7 @@ fn a_view_that_is_retired_with_the_last_checkpoint_before_it_comes_back_starts_a
             OLD.replace("sum(id + 0)", "count(*)"),
             weir::Settings { interval: Duration::from_secs(20), ..settings() },
         );
-        let trial = Trial::start(&simulation, settings, &old).await;
+        let trial = with_reserves(&simulation, settings, &old).await;
         send(&trial, 0..4).await;
         trial
             .upgrade(
@@ -185,7 +191,7 @@ fn a_view_that_is_retired_with_the_last_checkpoint_before_it_comes_back_starts_a
 fn the_way_back_stays_open_while_a_changed_view_fails_whose_old_form_needs_no_record() {
     let story = async |simulation: Simulation| {
         let old = format!("{TOTAL}; {SHARES}");
-        let trial = Trial::start(&simulation, settings(), &old).await;
+        let trial = with_reserves(&simulation, settings(), &old).await;
         trial.send("events", (0..10).map(event)).await;
         trial.settle().await;
         trial.upgrade(&old.replace("sum(id)", "max(id)").replace("n + id", "n / id")).await.unwrap();
@@ -202,7 +208,7 @@ fn the_way_back_stays_open_while_a_changed_view_fails_whose_old_form_needs_no_re
 fn the_way_back_stays_open_through_an_upgrade_that_leaves_the_failing_view_as_it_is() {
     check_seeds(0..1, async |simulation| {
         let old = format!("{TOTAL}; {SHARES}");
-        let trial = Trial::start(&simulation, settings(), &old).await;
+        let trial = with_reserves(&simulation, settings(), &old).await;
         trial.send("events", (0..10).map(event)).await;
         trial.settle().await;
         for total in ["max(id)", "min(id)"] {
@@ -221,7 +227,7 @@ const PLANS: &str = "CREATE SOURCE plans (id BIGINT PRIMARY KEY) WITH (topic = '
 async fn fail_beyond_the_log(simulation: &Simulation) -> (Trial, String) {
     let old = format!("{PLANS}; {TOTAL}");
     let trial =
-        Trial::start(simulation, weir::Settings { interval: Duration::from_secs(20), ..settings() }, &old).await;
+        with_reserves(simulation, weir::Settings { interval: Duration::from_secs(20), ..settings() }, &old).await;
     send(&trial, 0..10).await;
     trial.upgrade(&old.replace("sum(id) FROM events", "sum(events.id / plans.id) FROM events, plans")).await.unwrap();
     trial.view("total").await.unwrap_err();

@@ -11,6 +11,7 @@ mod lost_records;
 mod program;
 mod savepoints;
 mod sinks;
+mod staging;
 #[cfg(test)]
 mod tests;
 
@@ -28,11 +29,12 @@ pub use self::import::{
     StagedParts,
 };
 pub use self::lost_records::{LostRecords, NoteLost, ReadLostRecords, SkipLost};
-pub use self::program::{EndReserve, JobRelease, OfferFirstProgram, Program, Release, ReleaseId, Upgrade};
+pub use self::program::{Course, EndReserve, JobRelease, OfferFirstProgram, Program, Release, ReleaseId, Upgrade};
 pub use self::savepoints::{
     CheckpointWanted, DeleteSavepoint, KeepLatestCheckpoint, ListSavepoints, Savepoint, TakeSavepoint,
 };
 pub use self::sinks::{CloseSinks, LastOpened, OpenSinks, SinksToClose};
+pub use self::staging::{CancelStaged, ReadStaging, Staged, Staging, Successor, SwitchStaged};
 use crate::extents::{self, ExtentId, Extents, Span};
 use crate::jobs::JobId;
 use crate::sessions::{Role, Session, SessionId};
@@ -57,6 +59,8 @@ pub struct Job {
     /// The generation that completed the latest checkpoint. An import counts as generation 0.
     completed_by: Option<Generation>,
     release: Release,
+    #[serde(default, skip_serializing_if = "Staging::is_unused")]
+    upgrades: Staging,
     /// The epochs with which the job has said that it would [end a reserve](EndReserve): the last that is past, and all to come.
     #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
     reserve_ends: BTreeSet<Epoch>,
@@ -185,6 +189,15 @@ pub enum Refusal {
     /// The catalog lacks changes that a worker had been told of when it finished its part of the checkpoint.
     #[error("{0} is given up, since the voters came back with old disks while it was being taken")]
     PartlyLost(Epoch),
+    /// The job's program has changed since an upgrade in SQL was planned.
+    #[error("another upgrade took effect while this one was being planned. Nothing was changed. Try again")]
+    PlannedForAnother,
+    /// There is no upgrade to cancel.
+    #[error(
+        "no upgrade is staged: the last one has switched to its new views, or changed none. To undo it, upgrade to the \
+         old file"
+    )]
+    NothingStaged,
 }
 
 /// Makes the sender the coordinator, if it is of the current release and there is no [other](CurrentCoordinator), and
@@ -315,6 +328,7 @@ impl JobCommand for CompleteCheckpoint {
             );
         }
         catalog.jobs[job_id].ledger.decided = Some((checkpoint.epoch, context.now_ms));
+        catalog.switch_if_whole(job_id, generation, checkpoint.epoch);
         catalog.switch_program(job_id);
         Ok(())
     }

@@ -9,8 +9,9 @@ use std::collections::BTreeSet;
 
 use serde::{Deserialize, Serialize};
 use weir_runtime::faults::{planted, reached};
+use weir_runtime::version::ClusterVersion;
 
-use super::{Epoch, Generation, Job, Refusal};
+use super::{Epoch, Generation, Job, Refusal, Staged};
 use crate::jobs::JobId;
 use crate::plan::{Duty, PlannedMachine};
 use crate::sessions::Role;
@@ -92,6 +93,18 @@ pub struct Upgrade {
     /// The epoch of the checkpoint that it was found to fit. Earlier releases do not say.
     #[serde(default)]
     pub checked: Option<Epoch>,
+    /// What it means for a job in SQL.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub course: Option<Box<Course>>,
+}
+
+/// Where an upgrade of a job in SQL comes from, and where it leads. It needs cluster version 3.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Course {
+    /// The [revision](super::Staging::revision) that its plan follows.
+    pub revision: u64,
+    /// What may follow it, if it is staged.
+    pub staged: Option<Staged>,
 }
 
 impl JobCommand for Upgrade {
@@ -99,33 +112,27 @@ impl JobCommand for Upgrade {
     type Reply = Result<ReleaseId, Refusal>;
 
     fn apply_to(self, job_id: JobId, catalog: &mut Catalog, _context: &Context) -> Self::Reply {
-        let Catalog { jobs, log, sessions, .. } = catalog;
+        let Catalog { jobs, log, plan, .. } = catalog;
         let job = &mut jobs[job_id].job;
         let latest = job.latest_epoch();
         let missed_an_end = self.checked.is_some_and(|it| job.reserve_ends.range(..=latest).any(|&end| it < end));
-        if !job.was_completed_by(self.fits) || missed_an_end && !planted("upgrade-counts-on-an-ended-reserve") {
+        let is_overtaken = self.course.as_ref().is_some_and(|it| it.revision != job.upgrades.revision);
+        if is_overtaken && !planted("plan-outlives-a-switch") {
+            return Err(Refusal::PlannedForAnother);
+        } else if !job.was_completed_by(self.fits) || missed_an_end && !planted("upgrade-counts-on-an-ended-reserve") {
             reached("upgrade-was-checked-too-early");
             return Err(Refusal::CheckedAnother);
         }
-        let id = ReleaseId(job.release.id.0 + 1);
-        let reason = self.program.as_reason();
         (job.release.next, job.sinks.next) = (Some(self.program), self.sinks);
+        if plan.version >= ClusterVersion::THIRD {
+            job.upgrades.replace(self.course.and_then(|course| course.staged));
+        }
         if job_id == JobId::FIRST {
             log.promise_to_job(self.added_topics);
         }
         // The checkpoint that ends a reserve must not come between the check and the new program.
         let is_ending = job.reserve_ends.last().is_some_and(|&end| end > latest);
-        let is_led = job.coordinator.is_some_and(|coordinator| sessions.is_up(coordinator));
-        if !job.sinks_to_close().is_empty() {
-            // Whichever coordinator of the old program comes next closes them, and runs no further.
-            catalog.depose_coordinator(job_id, reason);
-        } else if is_led && job.is_established() && job.release.outdated.is_none() && !is_ending {
-            job.checkpoints_asked_for += 1;
-        } else {
-            reached("upgrade-takes-over-at-once");
-            catalog.switch_program(job_id);
-        }
-        Ok(id)
+        Ok(catalog.hand_over(job_id, is_ending))
     }
 }
 
@@ -184,6 +191,24 @@ impl Catalog {
             job.release.outdated = None;
             job.offers.clear();
         }
+    }
+
+    /// Has the program that waits take over: `at_once`, or else with the next checkpoint. Gives the release that it will be.
+    pub(super) fn hand_over(&mut self, job_id: JobId, at_once: bool) -> ReleaseId {
+        let job = &mut self.jobs[job_id].job;
+        let id = ReleaseId(job.release.id.0 + 1);
+        let reason = job.release.next.as_ref().map(Program::as_reason).unwrap_or_default();
+        let is_led = job.coordinator.is_some_and(|coordinator| self.sessions.is_up(coordinator));
+        if !job.sinks_to_close().is_empty() {
+            // Whichever coordinator of the old program comes next closes them, and runs no further.
+            self.depose_coordinator(job_id, reason);
+        } else if is_led && job.is_established() && job.release.outdated.is_none() && !at_once {
+            job.checkpoints_asked_for += 1;
+        } else {
+            reached("upgrade-takes-over-at-once");
+            self.switch_program(job_id);
+        }
+        id
     }
 
     /// Lets a program that is waiting take over, and fences the old one.

@@ -65,6 +65,8 @@ impl Stake {
             | DiscardParts(_)
             | Upgrade(_)
             | EndReserve(_)
+            | SwitchStaged(_)
+            | CancelStaged(_)
             | SkipLost(_)
             | NoteLost(_)
             | TakeSavepoint(_)

@@ -9,6 +9,11 @@ pub(super) fn stopped_views(views: &[StoppedView]) -> impl Iterator<Item = Strin
             Some(format!("The view {name} is catching up from the log, and has no answer until then."))
         }
         Stoppage::Failed(error) => Some(format!("The view {name} fails: {}.", printable(error))),
+        Stoppage::Staged => Some(format!("The upgrade's view {name} is catching up from the log. The old views serve until then.")),
+        Stoppage::StagedAndFailed(error) => Some(format!(
+            "The upgrade's view {name} fails: {}. The old views serve until that is corrected, or `weir upgrade --cancel`.",
+            printable(error)
+        )),
     })
 }
 

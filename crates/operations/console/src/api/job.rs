@@ -5,6 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use axum::extract::State;
 use axum::{Extension, Json};
 use serde::Deserialize;
+use weir_catalog::job::Epoch;
 use weir_cluster::bucket;
 use weir_cluster::idle::{self, Idle};
 use weir_cluster::job::{self, Found, KEEP_PATH, LogGap, Lookup, Program, Release, Savepoint, Upgrade, Upgraded};
@@ -17,6 +18,8 @@ pub(super) fn routes(routes: Routes) -> Routes {
     routes
         .read("/api/release", release)
         .change("/api/upgrade", upgrade)
+        .change("/api/upgrade/await", await_switch)
+        .change("/api/upgrade/cancel", cancel_upgrade)
         .change("/api/skip-lost", skip_lost)
         .change(KEEP_PATH, keep_program)
         .change(PIECE_PATH, give_piece)
@@ -43,6 +46,18 @@ async fn upgrade(
     Body(upgrade): Body<Upgrade>,
 ) -> Reply<Upgraded> {
     Ok(Json(bridge.ask(async move |site| job::upgrade(&site, intent, upgrade).await).await??))
+}
+
+async fn await_switch(State(bridge): State<Bridge>, Body(digest): Body<String>) -> Reply<Option<Epoch>> {
+    Ok(Json(bridge.ask(async move |site| job::await_switch(&site, &digest).await).await??))
+}
+
+async fn cancel_upgrade(
+    State(bridge): State<Bridge>,
+    Intended(intent): Intended,
+    Body(()): Body<()>,
+) -> Reply<Option<Epoch>> {
+    Ok(Json(bridge.ask(async move |site| job::cancel_upgrade(&site, intent).await).await??))
 }
 
 async fn skip_lost(

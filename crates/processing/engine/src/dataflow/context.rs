@@ -36,6 +36,7 @@ pub(crate) struct Context {
     pub identities: RefCell<crate::checkpoint::Identities>,
     /// The epoch with which the generation begins.
     pub first_epoch: Cell<Epoch>,
+    pub generation: Cell<weir_catalog::job::Generation>,
     pub clock: Clock,
     /// The append time of the records that are on their way from a source to their first exchange, if it is wanted.
     pub appended_ms: Cell<Option<i64>>,
@@ -71,6 +72,7 @@ impl Context {
             cluster_version: environment.meta.version().into(),
             identities: RefCell::default(),
             first_epoch: Epoch(1).into(),
+            generation: Cell::default(),
             clock: Clock::default(),
             appended_ms: Cell::new(None),
             imported_at_ms: RefCell::default(),

@@ -139,6 +139,11 @@ impl Pipeline {
         self.context().first_epoch.get()
     }
 
+    /// The one that this worker is laid out for.
+    pub fn generation(&self) -> weir_catalog::job::Generation {
+        self.context().generation.get()
+    }
+
     /// The cluster version, on which all workers agree. When it is raised, a job that has asked is laid out again.
     ///
     /// This is for a job whose workers may be of two releases of Weir at once.

@@ -110,12 +110,22 @@ pub enum Stoppage {
     CatchingUp,
     /// Some row makes its query fail, with this error.
     Failed(String),
+    /// It is of a staged upgrade, which waits for it, and still reads the past.
+    Staged,
+    /// The same, but it fails with this error.
+    StagedAndFailed(String),
 }
 
 impl Stoppage {
     /// Keeps only the ends of a very long `error`.
     pub fn failed(error: impl fmt::Display) -> Stoppage {
         Stoppage::Failed(abridged(error.to_string()))
+    }
+
+    /// The same cause, for a view that is not shown yet.
+    #[must_use]
+    pub fn staged(self) -> Stoppage {
+        if let Stoppage::Failed(error) = self { Stoppage::StagedAndFailed(error) } else { Stoppage::Staged }
     }
 }
 

@@ -19,7 +19,9 @@ use weir_state::{AddedFields, StateError, StateFailure};
 
 pub use self::export::{Export, Origin};
 pub use self::lookup::{Found, FoundEntry, FoundState, Lookup, look_up};
-pub use self::requests::{change_settings, keep_latest_checkpoint, settings, skip_lost, take_savepoint, upgrade};
+pub use self::requests::{
+    change_settings, keep_latest_checkpoint, settings, skip_lost, take_savepoint, upgrade, upgrade_on,
+};
 pub use self::systems::{Systems, check_stand_in, check_systems};
 use crate::checkpoint::Manifest;
 pub use crate::dataflow::Entry;

@@ -4,8 +4,8 @@ use anyhow::{Context, Result};
 use weir_catalog::extents::LastObject;
 use weir_catalog::incarnations::LogGap;
 use weir_catalog::job::{
-    Epoch, Generation, JobState, KeepLatestCheckpoint, LatestCheckpoint, ListSavepoints, Program, ReadLostRecords,
-    Refusal, ReleaseId, Savepoint, SkipLost, TakeSavepoint, Upgrade,
+    Course, Epoch, Generation, JobState, KeepLatestCheckpoint, LatestCheckpoint, ListSavepoints, Program,
+    ReadLostRecords, Refusal, ReleaseId, Savepoint, SkipLost, TakeSavepoint, Upgrade,
 };
 use weir_catalog::settings::{self, ChangeSettings, ReadSettings, Settings};
 use weir_meta::Meta;
@@ -19,9 +19,20 @@ pub async fn upgrade(
     program: &Program,
     check: impl AsyncFn() -> Result<Fit>,
 ) -> Result<(ReleaseId, Changes)> {
+    upgrade_on(meta, program, None, check).await
+}
+
+/// The same for a job in SQL, which has a `course` from cluster version 3 on.
+pub async fn upgrade_on(
+    meta: &Meta,
+    program: &Program,
+    course: Option<&Course>,
+    check: impl AsyncFn() -> Result<Fit>,
+) -> Result<(ReleaseId, Changes)> {
     for _ in 0..ATTEMPTS {
         let Fit { generation, changes, sinks, added_topics, epoch: checked } = check().await?;
-        match meta.execute(Upgrade { program: program.clone(), fits: generation, sinks, added_topics, checked }).await {
+        let (program, course) = (program.clone(), course.cloned().map(Box::new));
+        match meta.execute(Upgrade { program, fits: generation, sinks, added_topics, checked, course }).await {
             Err(Refusal::CheckedAnother) => {}
             outcome => return Ok((outcome?, changes)),
         }

@@ -93,7 +93,8 @@ impl Duties {
         let has_new = own().any(is_new);
         ensure!(
             !has_new || !own().any(|part| known.behind.contains(&part.name)),
-            "the views of the last upgrade are still catching up. Wait until they can be read, or leave them out"
+            "the views of the last upgrade are still catching up. Wait until they can be read, or first cancel that \
+             upgrade or remove them"
         );
         let (round, read) = (known.round + u64::from(has_new), &known.topics | resumed);
         let fact = |fact: Fact, part: &Part| known.added.get(&fact.of(part)).copied().unwrap_or(0);

@@ -84,6 +84,8 @@ pub(crate) struct CatchUp {
     resumed: BTreeSet<String>,
     /// Whether its workers are those of cluster version 3.
     pub is_third: bool,
+    /// Whether its upgrade is [staged](crate::staging).
+    pub is_staged: bool,
     duties: OnceCell<Duties>,
     /// For each source, whether at the latest barrier this worker had yet to read some of the topic's past.
     pub is_replaying: Vec<Cell<bool>>,
@@ -111,14 +113,17 @@ impl CatchUp {
         order: Order,
     ) -> Rc<CatchUp> {
         let Parts { plan, own_nodes, outputs, changed, oldest_release } = parts;
+        let is_staged = outputs.iter().any(|it| it.is_staged);
         // Only workers of cluster version 2 can.
         let can_copy = order != Order::Arrival;
         let is_third = can_copy && pipeline.cluster_version() >= ClusterVersion::THIRD;
         // An upgrade that an earlier release has planned is carried out as that would.
         let can_lend = is_third && plan.provenance.is_some();
         let lenders = |node: usize| {
-            let is_of_node =
-                |it: &Output| plan.nodes[node].inherits_from().map_or(it.node == node, |name| it.view.name == *name);
+            let is_of_node = |it: &Output| match plan.nodes[node].inherits_from() {
+                Some(name) => it.view.name == *name && it.node == plan.nodes[node].inputs[0],
+                None => it.node == node,
+            };
             let has_rows = |it: &Output| is_of_node(it) && it.holds_its_rows() && it.topic.is_none() && !it.is_former;
             let views = (plan.nodes.len()..).zip(outputs).filter(|(_, it)| can_lend && has_rows(it));
             Vec::from_iter(views.map(|(part, _)| part).filter(|_| plan.reads_the_log(node, |_| true)))
@@ -163,8 +168,12 @@ impl CatchUp {
             oldest_release.is_some_and(|it| it < release_in(&output.view.table))
                 && !planted("reserve-waits-only-for-its-successors")
         };
-        // A view comes before its sinks.
-        let view_of = |sink: &Output| outputs.iter().position(|it| it.view.name == sink.view.name);
+        // One that is staged must not make a view fail that serves.
+        let view_of = |sink: &Output| {
+            outputs
+                .iter()
+                .position(|it| it.topic.is_none() && it.view.name == sink.view.name && it.is_staged == sink.is_staged)
+        };
         let outputs = outputs.iter().map(|output| Part {
             name: output.state.clone(),
             inputs: vec![output.node],
@@ -180,7 +189,7 @@ impl CatchUp {
             inherits: false,
             whole_through: whole_through(&output.state),
             kind: Kind::Output {
-                label: output.label(),
+                label: output.title(),
                 view: output.view.name.clone(),
                 table: output.view.table.clone(),
             },
@@ -205,6 +214,7 @@ impl CatchUp {
             known,
             resumed,
             is_third,
+            is_staged,
             duties: OnceCell::new(),
             is_replaying,
             is_over,

@@ -261,13 +261,8 @@ impl Site {
             return Ok(program(&self.weir, self.programs.own_image().await?));
         };
         if sql::is_sql(path) {
-            let planned = sql::plan(
-                path.to_string_lossy().into(),
-                sql::read_statements(path)?,
-                Release::default(),
-                [].into(),
-                Default::default(),
-            );
+            let planned =
+                sql::plan(path.to_string_lossy().into(), sql::read_statements(path)?, [].into(), Default::default());
             return Ok(planned.await?.0);
         }
         let program = program(path, &self.programs.read(path).await?);

@@ -10,7 +10,7 @@ use serde::{Deserialize, Serialize};
 use tokio::io::AsyncWriteExt;
 use weir::ask::{Changes, Question};
 use weir::program::{OWN_IMAGE, digest_of_text};
-use weir_catalog::job::{Program, Release};
+use weir_catalog::job::{Course, Program, Release, Staged, Staging, Successor};
 use weir_runtime::version::ClusterVersion;
 
 /// The state that says which of a job's parts have caught up.
@@ -42,6 +42,28 @@ pub struct Planned {
     pub plan: String,
     /// The materialized views that come and go.
     pub views: Changes,
+    /// If it is staged: the new job by itself, and then the old.
+    pub successors: Option<[Alone; 2]>,
+}
+
+/// One of the jobs of a staged upgrade.
+#[derive(Serialize, Deserialize)]
+pub struct Alone {
+    /// For the catalog.
+    pub plan: String,
+    /// Whether it has a sink.
+    pub writes_topics: bool,
+}
+
+/// What an upgrade is planned for.
+#[derive(Default)]
+pub(crate) struct Running {
+    pub release: Release,
+    /// It needs cluster version 3, and must be no newer than the release.
+    pub staging: Option<Staging>,
+    pub version: ClusterVersion,
+    /// See [`PlanRequest::parts`].
+    pub parts: Option<String>,
 }
 
 /// Whether the job at `path` is written in SQL.
@@ -56,15 +78,15 @@ pub fn read_statements(path: &Path) -> Result<String> {
     Ok(weir_runtime::text::read(path)?)
 }
 
-/// Plans the `statements` from `path`, to follow the newest program of `release`.
+/// Plans the `statements` from `path`, to follow the newest program of the job that is running.
 pub(crate) async fn plan(
     path: String,
     statements: String,
-    release: Release,
     mut drops: BTreeSet<String>,
-    (version, parts): (ClusterVersion, Option<String>),
-) -> Result<(Program, Changes)> {
-    let (digest, previous) = (digest_of_text(&statements), release.next.or(release.program).and_then(|it| it.plan));
+    Running { release, staging, version, parts }: Running,
+) -> Result<(Program, Changes, Option<Course>)> {
+    let (digest, newest) = (digest_of_text(&statements), release.next.or(release.program));
+    let previous = newest.as_ref().and_then(|it| it.plan.clone());
     drops.extend(previous.as_ref().map(|_| Changes::ANY_PART.to_owned()));
     let request = PlanRequest { statements, previous, release: release.id.0 + 1, drops: drops.clone(), version, parts };
     let request = serde_json::to_vec(&request)?;
@@ -77,11 +99,28 @@ pub(crate) async fn plan(
     };
     let answer = tokio::time::timeout(PLANNING_PATIENCE, ask).await.ok().transpose()?;
     let answer = answer.filter(|answer| answer.status.success()).context("the statements are too complex to plan")?;
-    let Planned { plan, views } = Question::answer_in(&answer.stdout).with_context(|| format!("in {path}"))?;
+    let Planned { plan, views, successors } =
+        Question::answer_in(&answer.stdout).with_context(|| format!("in {path}"))?;
     if let Some(view) = views.dropped.difference(&drops).next() {
         let is_word = view.chars().all(|it| it.is_ascii_alphanumeric() || it == '_');
         let option = if is_word { format!("--drop {view}") } else { weir_engine::drop_option(view) };
         anyhow::bail!("{path} lacks the materialized view \"{view}\". Put it back, or let it go with `{option}`");
     }
-    Ok((Program { path, digest, drops, plan: Some(plan) }, views))
+    let program = Program { path, digest, drops, plan: Some(plan) };
+    let course = staging.map(|Staging { revision, staged, .. }| {
+        let serving = staged.map(|it| it.back.program).or(newest);
+        let staged = successors
+            .zip(serving)
+            .map(|([new, old], serving)| Staged { forward: new.of(program.clone()), back: old.of(serving) });
+        Course { revision, staged }
+    });
+    Ok((program, views, course))
+}
+
+impl Alone {
+    /// As it follows the staged upgrade, under the path and the digest of this `file`.
+    fn of(self, file: Program) -> Successor {
+        let program = Program { drops: [Changes::ANY_PART.to_owned()].into(), plan: Some(self.plan), ..file };
+        Successor { program, writes_topics: self.writes_topics }
+    }
 }

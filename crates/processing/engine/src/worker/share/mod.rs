@@ -84,6 +84,7 @@ impl Share {
         context.cluster_version.set(Outline::version_of(&deployment.parts));
         context.identities.replace(deployment.identities.clone());
         context.first_epoch.set(next_epoch);
+        context.generation.set(deployment.generation);
         context.show_operators_to(watchdog);
         let dataflow = job.instantiate(&context)?;
         if let Some(part) = dataflow.outline.parts().symmetric_difference(&deployment.parts).next() {
