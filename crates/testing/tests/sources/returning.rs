@@ -54,8 +54,7 @@ fn a_source_comes_back_past_compacted_records_only_if_the_operator_says_so() {
         assert!(refusal.contains("offset 3 of partition 0") && refusal.contains(COMPACTED), "{refusal}");
         come_back(cluster, &[COMPACTED]).await.unwrap();
         assert_eq!(cluster.rows("numbers").await, ["1", "2", "3", "5"]);
-        let gaps = cluster.rows("log_gaps").await;
-        assert!(matches!(&gaps[..], [only] if only.starts_with("orders|0|3|4")), "{gaps:?}");
+        assert_eq!(cluster.rows("log_gaps").await, ["orders 0 3 4"]);
     });
 }
 
