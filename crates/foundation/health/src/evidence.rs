@@ -4,7 +4,7 @@
 //! with the most is taken out, and so on until the rest are prompt among themselves. One rule thus covers a slow link,
 //! disk or zone, a cut between any two sets of machines, and a checkpoint or a partition that stands still.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use crate::FACTOR;
 use crate::timeouts::{SLOW_MACHINE, slots};
@@ -48,14 +48,23 @@ impl<M: Ord + Clone, const KEPT: usize> Evidence<M, KEPT> {
     /// The machines without which no wait would have been late. The highest in `rank` goes first, and one with none stays.
     pub fn culprits<R: Ord>(&self, most: usize, rank: impl Fn(&M, Account) -> Option<R>) -> BTreeMap<M, Account> {
         let (mut culprits, mut others) = (BTreeMap::new(), self.late_waits());
+        let place = |machine, waits: &LateWaits<'_, M>| {
+            let account = Some(waits.account()).filter(|account| account.late_waits > 0)?;
+            Some((rank(machine, account)?, machine))
+        };
+        let mut ranking = BTreeSet::from_iter(others.iter().filter_map(|(machine, waits)| place(*machine, waits)));
         while culprits.len() <= most {
-            let accounts = others.iter().map(|(machine, waits)| (*machine, waits.account()));
-            let accounts = accounts.filter(|(_, account)| account.late_waits > 0);
-            let ranked = accounts.filter_map(|(machine, account)| Some((rank(machine, account)?, machine, account)));
-            let Some((_, machine, account)) = ranked.max_by(|one, other| one.0.cmp(&other.0)) else { return culprits };
-            culprits.insert(machine.clone(), account);
-            for (round, end) in others.remove(machine).into_iter().flat_map(|waits| waits.other_ends) {
-                others.entry(end).and_modify(|waits| waits.by_round[round] -= 1);
+            let Some((_, machine)) = ranking.pop_last() else { return culprits };
+            let mut waits = others.remove(machine).expect("it has late waits");
+            culprits.insert(machine.clone(), waits.account());
+            // Only its partners' accounts change.
+            waits.other_ends.sort_unstable_by_key(|(_, end)| *end);
+            for explained in waits.other_ends.chunk_by(|one, other| one.1 == other.1) {
+                let end = explained[0].1;
+                let Some(theirs) = others.get_mut(end) else { continue };
+                place(end, theirs).inspect(|before| _ = ranking.remove(before));
+                explained.iter().for_each(|(round, _)| theirs.by_round[*round] -= 1);
+                ranking.extend(place(end, theirs));
             }
         }
         // If it takes more than `most`, that is how the cluster is.
@@ -86,15 +95,21 @@ impl<M: Ord + Clone, const KEPT: usize> Evidence<M, KEPT> {
         self.current.retain(|ends, _| are_kept(ends));
     }
 
-    /// Whether some links of `machine` have just been late every time, and the others never. A link that is narrow or
-    /// loses packets is late now and then.
-    pub(crate) fn is_cut(&self, machine: &M) -> bool {
-        let mut outcomes = BTreeMap::<_, Vec<bool>>::new();
+    /// Those of `machines` of which some links have just been late every time, and the others never. A link that is narrow
+    /// or loses packets is late now and then.
+    pub(crate) fn cut_off(&self, machines: &BTreeSet<M>) -> BTreeSet<M> {
+        let mut links = BTreeMap::<_, BTreeMap<_, Count>>::new();
         for (ends, is_late) in self.past.iter().rev().take(slots(SLOW_MACHINE) as usize - 1).flatten() {
-            ends.contains(machine).then(|| outcomes.entry(ends).or_default().push(*is_late));
+            let distinct = &ends[usize::from(ends[0] == ends[1])..];
+            for end in distinct.iter().filter(|end| machines.contains(end)) {
+                links.entry(end).or_default().entry(ends).or_default().add(*is_late);
+            }
         }
-        let (late, prompt): (Vec<_>, Vec<_>) = outcomes.into_values().partition(|it| it.contains(&true));
-        !prompt.is_empty() && !late.is_empty() && late.iter().all(|it| it.len() > 1 && !it.contains(&false))
+        links.retain(|_, links| {
+            let (late, prompt): (Vec<&Count>, Vec<_>) = links.values().partition(|it| it.late > 0);
+            !prompt.is_empty() && !late.is_empty() && late.iter().all(|it| it.all > 1 && it.late == it.all)
+        });
+        links.into_keys().cloned().collect()
     }
 
     /// Whether a wait in the last round was late that had no machine at either end which `is_culprit`.
@@ -102,13 +117,13 @@ impl<M: Ord + Clone, const KEPT: usize> Evidence<M, KEPT> {
         self.past.back().is_some_and(|waits| late(waits).any(|ends| !ends.iter().any(&is_culprit)))
     }
 
-    /// Counts the waits whose ends `are_wanted`.
-    pub(crate) fn count(&self, are_wanted: impl Fn(&[M; 2]) -> bool) -> Count {
-        let waits = self.past.iter().flatten().filter(|(ends, _)| are_wanted(ends));
-        waits.fold(Count::default(), |sum, (_, is_late)| Count {
-            all: sum.all + 1,
-            late: sum.late + usize::from(*is_late),
-        })
+    /// Counts the waits that had no machine at either end which `is_culprit`, and then the others.
+    pub(crate) fn count(&self, is_culprit: impl Fn(&M) -> bool) -> [Count; 2] {
+        let mut counts = [Count::default(); 2];
+        for ([one, other], is_late) in self.past.iter().flatten() {
+            counts[usize::from(is_culprit(one) | is_culprit(other))].add(*is_late);
+        }
+        counts
     }
 }
 
@@ -150,6 +165,10 @@ pub(crate) struct Count {
 }
 
 impl Count {
+    fn add(&mut self, is_late: bool) {
+        (self.all, self.late) = (self.all + 1, self.late + usize::from(is_late));
+    }
+
     /// Whether these were late far more often than the `others`. If every link is late now and then, some machine is
     /// always the unluckiest, so the others count as late as they might have been with worse luck.
     pub fn stands_out_from(self, others: Count) -> bool {

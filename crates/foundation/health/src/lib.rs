@@ -16,7 +16,7 @@ pub mod timeouts;
 pub use evidence::{Account, Evidence};
 pub use judge::Judge;
 pub use presence::ConnectionId;
-pub use report::{Orders, Ping, Report, Resource};
+pub use report::{Orders, Peers, Ping, Report, Resource};
 
 /// How many times worse than its peers a machine must be, in any respect, to stand out.
 pub const FACTOR: u32 = 4;

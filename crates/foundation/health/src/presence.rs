@@ -19,6 +19,8 @@ pub struct ConnectionId(pub u64);
 pub(crate) struct Presence {
     pub now: u64,
     signs: BTreeMap<SessionId, Signs>,
+    /// The connections that have closed since the last tick. A lost zone closes thousands, so they are gone through once.
+    closed: BTreeSet<ConnectionId>,
 }
 
 #[derive(Default)]
@@ -37,14 +39,14 @@ impl Presence {
     pub fn taking_over(sessions: &Sessions) -> Presence {
         let signs =
             sessions.iter().map(|session| (session.id, Signs { is_awaited: session.is_up, ..Signs::default() }));
-        Presence { now: ticks(ELECTION), signs: signs.collect() }
+        Presence { now: ticks(ELECTION), signs: signs.collect(), closed: BTreeSet::new() }
     }
 
     pub fn heard(&mut self, session: SessionId, connection: ConnectionId) {
         let signs = self.signs.entry(session).or_default();
         signs.is_awaited = false;
         // After a cut, an abandoned connection may deliver its last request, and then close.
-        let open = signs.connection.filter(|_| signs.closed_at.is_none());
+        let open = signs.connection.filter(|it| signs.closed_at.is_none() && !self.closed.contains(it));
         (signs.heard_at, signs.connection, signs.closed_at) = (self.now, open.max(Some(connection)), None);
     }
 
@@ -56,9 +58,7 @@ impl Presence {
     }
 
     pub fn disconnected(&mut self, connection: ConnectionId) {
-        for signs in self.signs.values_mut().filter(|signs| signs.connection == Some(connection)) {
-            signs.closed_at = Some(self.now);
-        }
+        self.closed.insert(connection);
     }
 
     /// For how many ticks `session` has not been heard.
@@ -80,6 +80,10 @@ impl Presence {
 
     /// The changes that would bring `sessions` into line with what has been heard. Each has `slack` more ticks than usual.
     pub fn tick(&mut self, sessions: &Sessions, slack: u64, is_silent: impl Fn(&str) -> bool) -> Vec<Change> {
+        let closed = std::mem::take(&mut self.closed);
+        for signs in self.signs.values_mut().filter(|signs| signs.connection.is_some_and(|it| closed.contains(&it))) {
+            signs.closed_at = Some(self.now);
+        }
         self.now += 1;
         let now = self.now;
         self.signs.retain(|&session, _| sessions.get(session).is_some());

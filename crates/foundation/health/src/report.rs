@@ -1,10 +1,12 @@
 //! What processes tell the judge, and what it asks of probers.
 
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::{Index, IndexMut};
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 use weir_catalog::sessions::SessionId;
+use weir_runtime::Address;
 
 /// What a process can wait for.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -52,6 +54,12 @@ pub struct Report {
     pub transfer: Option<(Resource, Duration, Duration)>,
     /// The probers that have told this one that they reach most voters, but not the leader.
     pub leaderless: Vec<SessionId>,
+    /// The [digest](Peers::digest) of a prober's peers.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub peers: Option<u64>,
+    /// Pairs of machines between which the job gets no answer.
+    #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
+    pub doubts: BTreeSet<[String; 2]>,
 }
 
 /// One ping.
@@ -64,9 +72,9 @@ pub struct Ping {
 }
 
 /// The judge's answer to a prober.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Orders {
-    /// Changes when the probers or the verdicts do.
+    /// Changes when the probers or the verdicts do. A prober that is not given its peers then asks for all probers.
     pub revision: u64,
     /// A ping that takes longer than this is late.
     pub late_after: Duration,
@@ -74,6 +82,28 @@ pub struct Orders {
     pub is_alert: bool,
     /// Send a piece of trial traffic: as a suspect, or to show what a sound machine can do.
     pub transfer: Option<Resource>,
+    /// Whether this judge gives a prober its peers. That of 0.3.0 does not.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub gives_peers: bool,
+    /// The prober's peers, if they have changed.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub peers: Option<Peers>,
+}
+
+/// The probers that one prober pings.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Peers {
+    /// Stands for the rest.
+    pub digest: u64,
+    /// Whether its own machine is down or a suspect. None of its peers then pings it.
+    pub is_suspect: bool,
+    /// They are all fit.
+    pub probers: BTreeMap<SessionId, Address>,
+}
+
+impl Peers {
+    /// Up to so many machines, each pings all others.
+    pub const MOST_FOR_ALL_PAIRS: usize = 64;
 }
 
 impl Orders {

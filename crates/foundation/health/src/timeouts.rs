@@ -25,14 +25,18 @@ pub const TICK: Duration = milliseconds(100);
 pub const ROUND: Duration = milliseconds(250);
 /// The judge sorts what it hears into slots of this length.
 pub const SLOT: Duration = milliseconds(300);
-/// A prober with nothing to look into pings each other machine at least this often.
+/// A prober with nothing to look into pings each of its peers at least this often.
 pub const CYCLE: Duration = seconds(8);
 /// A prober that has met a late answer pings many machines for this long. Rare losses show only in many pings.
 pub const ALERT: Duration = seconds(3);
 /// A ping that takes longer is given up, along with its connection.
 pub const PING: Duration = seconds(1);
-/// A ping to each machine is this often too large for one packet.
-pub const LARGE_PING: Duration = seconds(4);
+/// How often a ping to each of so many `peers` is too large for one packet. Those pings are most of a prober's bytes.
+pub const fn large_ping(peers: usize, is_suspect: bool) -> Duration {
+    if peers < 15 || is_suspect { seconds(4) } else { seconds(16) }
+}
+/// A link that the job has waited for is pinged for this long.
+pub const DOUBT: Duration = seconds(60);
 /// One piece of trial traffic is given up after this.
 pub const TRANSFER: Duration = seconds(2);
 

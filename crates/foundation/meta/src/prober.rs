@@ -1,10 +1,10 @@
-//! A machine's prober: it pings the other machines, carries trial traffic, and tells the judge how long that took.
+//! A machine's prober: it pings the peers that the judge gives it, carries trial traffic, and tells the judge how long that took.
 //!
 //! It has a thread and connections of its own, and nothing else to do. So its waits are its machine's, however busy
 //! any process is.
 
 use std::cell::{Cell, RefCell};
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::VecDeque;
 use std::convert::Infallible;
 use std::future::ready;
 use std::io;
@@ -15,8 +15,8 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use weir_catalog::health::ListProbers;
 use weir_catalog::sessions::SessionId;
-use weir_health::timeouts::{ALERT, CYCLE, HARMLESS_WAIT, LARGE_PING, PING, ROUND, SILENT_MACHINE, TRANSFER};
-use weir_health::{Orders, Ping, Resource};
+use weir_health::timeouts::{ALERT, CYCLE, HARMLESS_WAIT, PING, ROUND, SILENT_MACHINE, TRANSFER, large_ping};
+use weir_health::{Orders, Peers, Ping, Resource};
 use weir_runtime::rpc::{self, CallError, Client, Service};
 use weir_runtime::{Address, Durability, Host, Moment};
 
@@ -89,8 +89,10 @@ struct Prober {
     peers: RefCell<VecDeque<Rc<Peer>>>,
     alert_until: Cell<Moment>,
     is_suspect: Cell<bool>,
-    /// Every prober that was ever a peer. A leader that hears little lists few of them.
-    acquaintances: RefCell<BTreeMap<Address, Client<Echo>>>,
+    /// The [digest](Peers::digest) of those two.
+    digest: Cell<u64>,
+    /// The probers that have lately been peers, the latest first. A leader that hears little lists few of them.
+    acquaintances: RefCell<VecDeque<Client<Echo>>>,
 }
 
 struct Peer {
@@ -110,35 +112,49 @@ struct Peer {
 
 impl Prober {
     fn new(host: &Host, meta: Meta) -> Prober {
-        let (alert_until, peers, is_suspect, acquaintances) = Default::default();
-        Prober { host: host.clone(), meta, alert_until, peers, is_suspect, acquaintances }
+        let (alert_until, peers, is_suspect, digest, acquaintances) = Default::default();
+        Prober { host: host.clone(), meta, alert_until, peers, is_suspect, digest, acquaintances }
     }
 
     /// Keeps the list of peers up to date.
     async fn keep_following(&self) -> Infallible {
+        let (mut orders, mut listed) = (self.meta.orders(), None);
         loop {
-            let (revision, mut probers) = self.meta.query(ListProbers).await;
-            self.is_suspect.set(probers.remove(&self.meta.session()).is_none());
-            let mut before = BTreeMap::from_iter(self.peers.take().into_iter().map(|peer| (peer.session, peer)));
-            let mut peers = VecDeque::from_iter(probers.into_iter().map(|(session, address)| {
-                let client = || Client::new(&self.host, self.meta.realm(), address.clone());
-                self.acquaintances.borrow_mut().entry(address.clone()).or_insert_with(client);
-                let (pinged_at, is_connected, is_late, large_from) = Default::default();
-                let new = || Peer {
-                    session,
-                    pings: client(),
-                    transfers: client(),
-                    pinged_at,
-                    is_connected,
-                    is_late,
-                    large_from,
-                };
-                before.remove(&session).unwrap_or_else(|| Rc::new(new()))
-            }));
-            // Not all probers ping the same machine at once.
-            peers.rotate_left(self.host.random() as usize % peers.len().max(1));
-            self.peers.replace(peers);
-            _ = self.meta.orders().wait_for(|orders| orders.revision > revision).await;
+            _ = orders.changed().await;
+            let Orders { revision, gives_peers, peers, .. } = orders.borrow_and_update().clone();
+            if let Some(peers) = peers {
+                self.adopt(peers);
+                listed = None;
+            } else if !gives_peers && listed < Some(revision) {
+                let (revision, mut probers) = self.meta.query(ListProbers).await;
+                let is_suspect = probers.remove(&self.meta.session()).is_none();
+                self.adopt(Peers { digest: 0, is_suspect, probers });
+                listed = Some(revision);
+            }
+        }
+    }
+
+    fn adopt(&self, Peers { digest, is_suspect, mut probers }: Peers) {
+        self.digest.set(digest);
+        self.is_suspect.set(is_suspect);
+        let client = |address: &Address| Client::new(&self.host, self.meta.realm(), address.clone());
+        let (mut peers, mut acquaintances) = (self.peers.borrow_mut(), self.acquaintances.borrow_mut());
+        for address in probers.values() {
+            let known = acquaintances.iter().position(|it| it.address() == address);
+            let known = known.and_then(|place| acquaintances.remove(place));
+            acquaintances.push_front(known.unwrap_or_else(|| client(address)));
+        }
+        acquaintances.truncate(Peers::MOST_FOR_ALL_PAIRS);
+        peers.retain(|peer| probers.remove(&peer.session).is_some());
+        let mut new = Vec::from_iter(probers);
+        // Not all probers ping the same machine at once.
+        let first = self.host.random() as usize % new.len().max(1);
+        new.rotate_left(first);
+        // They come first, since one may be at the other end of a link that is in doubt.
+        for (session, address) in new {
+            let (pings, transfers) = (client(&address), client(&address));
+            let (pinged_at, is_connected, is_late, large_from) = Default::default();
+            peers.push_front(Rc::new(Peer { session, pings, transfers, pinged_at, is_connected, is_late, large_from }));
         }
     }
 
@@ -154,7 +170,7 @@ impl Prober {
             let has_leader = statuses.iter().flatten().any(|status| status.is_leader);
             if is_unheard() && !has_leader && 2 * followers > statuses.len() {
                 let news = Leaderless(Some(self.meta.session()));
-                self.acquaintances.borrow().values().for_each(|prober| prober.tell(&news, Vec::new()));
+                self.acquaintances.borrow().iter().for_each(|prober| prober.tell(&news, Vec::new()));
             }
         }
     }
@@ -168,12 +184,13 @@ impl Prober {
 
     async fn keep_pinging(self: &Rc<Self>) -> Infallible {
         loop {
+            self.meta.vitals().report.borrow_mut().peers = Some(self.digest.get());
+            self.meta.beat_now();
             self.begin_round();
             self.meta.vitals().note_stall(self.host.sleep_watchfully(ROUND).await);
             for peer in self.peers.borrow().iter() {
                 peer.pinged_at.get().inspect(|pinged_at| self.note(peer, self.host.now() - *pinged_at));
             }
-            self.meta.beat_now();
         }
     }
 
@@ -197,7 +214,7 @@ impl Prober {
         let payload = Vec::from_iter(is_large.then(|| Bytes::from_static(&TRIAL_BYTES[..LARGE_PING_BYTES])));
         let outcome = peer.pings.call(&Leaderless(None), payload, PING).await;
         if is_large && outcome.is_ok() {
-            peer.large_from.set(self.host.now() + LARGE_PING);
+            peer.large_from.set(self.host.now() + large_ping(self.peers.borrow().len(), self.is_suspect.get()));
         }
         // A prober that refuses is restarting, which says nothing of its machine's speed.
         if let (Some(pinged_at), Ok(_) | Err(CallError::TimedOut(_))) = (peer.pinged_at.take(), &outcome) {

@@ -40,6 +40,11 @@ impl Vitals {
         self.report.borrow_mut().is_hurried = true;
     }
 
+    /// Notes that the job gets no answer between these two machines, so that they ping each other.
+    pub fn doubt(&self, link: [String; 2]) {
+        self.report.borrow_mut().doubts.insert(link);
+    }
+
     /// Notes what [`Host::sleep_watchfully`] gave.
     pub fn note_stall(&self, stall: Duration) {
         let longest = &mut self.report.borrow_mut().stall;

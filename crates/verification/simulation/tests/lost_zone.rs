@@ -8,6 +8,7 @@ use weir_simulator::{Simulation, check_seeds};
 
 const SECOND: Duration = Duration::from_secs(1);
 const MACHINES: usize = 30;
+const MANY_MACHINES: usize = 70;
 const ZONES: usize = 5;
 
 #[test]
@@ -46,9 +47,43 @@ fn machines_that_lose_a_zone_together_cost_one_generation() {
     });
 }
 
+/// Each machine pings only a few others here.
+#[test]
+fn so_they_do_in_a_large_cluster() {
+    check_seeds(0..4, async |simulation| {
+        let trial = running_on(&simulation, MANY_MACHINES).await;
+        let before = trial.cluster.report().await.unwrap().generation.0;
+        cut_from_a_zone(&simulation, &trial, 3);
+        simulation.sleep(SECOND * 20).await;
+        let after = trial.cluster.report().await.unwrap();
+        assert_eq!((after.generation.0 - before, after.workers.len()), (1, MANY_MACHINES - 3));
+    });
+}
+
+/// Most of the links between these machines' workers are not pinged until the job has waited for them.
+#[test]
+fn a_cut_between_two_workers_of_a_large_cluster_ends_in_a_verdict_that_lasts() {
+    check_seeds(0..4, async |simulation| {
+        let trial = running_on(&simulation, MANY_MACHINES).await;
+        // Neighbours in a zone exchange records directly.
+        let [one, other] = [0, ZONES].map(|step| &trial.cluster.machines[20 + simulation.seed() as usize + step]);
+        simulation.cut_one_way(one, other);
+        simulation.cut_one_way(other, one);
+        assert!(longest_gap(&simulation, &trial, SECOND * 20).await < SECOND * 15);
+        let before = trial.cluster.report().await.unwrap();
+        assert!(longest_gap(&simulation, &trial, SECOND * 70).await < SECOND * 2);
+        let after = trial.cluster.report().await.unwrap();
+        assert_eq!((after.generation, after.workers.len()), (before.generation, MANY_MACHINES - 1));
+    });
+}
+
 async fn running(simulation: &Simulation) -> Trial {
-    let mut shape = Shape::usual(MACHINES);
-    (shape.machines, shape.store) = (MACHINES, weir_store::Settings::new(MACHINES, ZONES));
+    running_on(simulation, MACHINES).await
+}
+
+async fn running_on(simulation: &Simulation, machines: usize) -> Trial {
+    let mut shape = Shape::usual(machines);
+    (shape.machines, shape.store) = (machines, weir_store::Settings::new(machines, ZONES));
     (shape.job.interval, shape.job.partitions) = (SECOND, 5);
     let trial = Trial::start(simulation, shape).await;
     trial.expect_progress().await;

@@ -1,6 +1,7 @@
 //! Reports in, changes of the catalog out.
 
 mod harm;
+mod peers;
 mod probation;
 #[cfg(test)]
 mod tests;
@@ -77,6 +78,8 @@ struct Comparison {
     held_slots: u32,
     /// Until this tick, sound machines are asked what they can carry.
     curious_until: u64,
+    /// Until these ticks, those have been asked or have just shown it.
+    asked_until: BTreeMap<MachineId, u64>,
     /// For how many slots in a row they have been, with no answer.
     unanswered_slots: u32,
 }
@@ -84,6 +87,12 @@ struct Comparison {
 #[derive(Default)]
 struct Machine {
     name: String,
+    zone: String,
+    /// Its prober, while that is fit.
+    fit_prober: Option<SessionId>,
+    /// The machines that it pings: for good, and until some tick since the job has waited for them.
+    peers: BTreeSet<MachineId>,
+    doubts: BTreeMap<MachineId, u64>,
     /// For how many ticks none of its processes has been heard. `None` while it has no prober.
     silence: Option<u64>,
     /// While it is not heard, others' waits for it say nothing new.
@@ -132,7 +141,8 @@ impl Judge {
         let is_prober = catalog.sessions.get(session).is_some_and(|session| session.node.role == Role::Prober);
         let transfer = machine.filter(|_| is_prober).and_then(|id| self.hear_prober(id));
         let (late_after, is_alert) = (self.late_after(Network), self.presence.now < self.alert_until);
-        Orders { revision: catalog.health.revision(), late_after, is_alert, transfer }
+        let peers = machine.zip(report.peers).and_then(|(id, holds)| self.peers_of(catalog, id, holds));
+        Orders { revision: catalog.health.revision(), late_after, is_alert, transfer, gives_peers: is_prober, peers }
     }
 
     /// Takes in how late the leader woke for a tick, and for how long its write has been under way. It has no session.
@@ -156,6 +166,7 @@ impl Judge {
         if let count @ 1.. = self.slot_age.div_duration_f64(SLOT) as u32 {
             self.slot_age = self.slot_age.saturating_sub(SLOT * count);
             self.end_slots(count);
+            self.end_doubts();
             verdicts.extend([Network, Processor, Disk].into_iter().flat_map(|resource| self.judge_waits(resource)));
             verdicts.extend(self.judge_probations(count, catalog));
             verdicts.extend(self.judge_own_hearing());
@@ -170,14 +181,20 @@ impl Judge {
         let workers = || catalog.sessions.iter().filter(|session| session.node.role == Role::Worker);
         self.workers = workers().count();
         self.calling_workers = workers().filter(|it| self.presence.silence(it.id) < ticks(SLOT * 2)).count();
-        self.machines.iter_mut().for_each(|machine| machine.silence = None);
+        let had_prober = Vec::from_iter(self.machines.iter().map(|machine| machine.silence.is_some()));
+        self.machines.iter_mut().for_each(|machine| (machine.silence, machine.fit_prober) = (None, None));
         for prober in catalog.sessions.iter().filter(|session| session.node.role == Role::Prober) {
             let name = &prober.node.machine;
             if !self.ids.contains_key(name) {
                 self.ids.insert(name.clone(), self.machines.len());
                 self.machines.push(Machine { name: name.clone(), ..Machine::default() });
             }
-            self.machines[self.ids[name]].silence = Some(u64::MAX);
+            let machine = &mut self.machines[self.ids[name]];
+            (machine.silence, machine.fit_prober) = (Some(u64::MAX), prober.is_fit().then_some(prober.id));
+            machine.zone.clone_from(&prober.zone);
+        }
+        if !self.machines.iter().map(|machine| machine.silence.is_some()).eq(had_prober) {
+            self.choose_peers();
         }
         for session in catalog.sessions.iter() {
             if let Some(machine) = self.ids.get(&session.node.machine).map(|id| &mut self.machines[*id]) {

@@ -82,7 +82,7 @@ impl Probation {
         let late = [Network, Processor].into_iter().filter_map(|resource| {
             let evidence = &self.evidence[resource];
             let account = Some(evidence.account(&id)).filter(|account| account.is_suspicious())?;
-            evidence.count(|_| true).stands_out_from(sound[resource]).then_some((resource, account.is_proof()))
+            evidence.count(|_| false)[0].stands_out_from(sound[resource]).then_some((resource, account.is_proof()))
         });
         let late = late.max_by_key(|(_, is_proof)| *is_proof);
         self.rest = self.rest.saturating_sub(count);

@@ -1,13 +1,15 @@
 //! From evidence to verdicts.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use weir_catalog::Catalog;
 use weir_catalog::health::{Ailment, Verdict};
 
 use super::probation::Probation;
-use super::{Evidence, Judge, Machine, MachineId};
+use super::{Judge, Machine, MachineId};
 use crate::Resource::{Disk, Network, Processor};
+use crate::evidence::Count;
 use crate::presence::REPEAT_TICKS;
 use crate::timeouts::{HARMLESS_WAIT, SLOW_MACHINE, STALL, TICK, slots, ticks};
 use crate::{Account, FACTOR, Resource};
@@ -57,11 +59,9 @@ impl Judge {
         };
         // Those that there is no room for are worked out too, or suspects would fail their probation for waiting for them.
         let mut culprits = comparison.evidence.culprits(room.max(quota).min(peers.saturating_sub(1)), rank);
-        let count = |are_theirs| {
-            comparison.evidence.count(|ends| ends.iter().any(|it| culprits.contains_key(it)) == are_theirs)
-        };
-        if !culprits.is_empty() && !count(true).stands_out_from(count(false)) {
-            culprits.clear();
+        if !culprits.is_empty() {
+            let [others, theirs] = self.count_waits(resource, culprits.keys());
+            culprits.retain(|_, _| theirs.stands_out_from(others));
         }
         // What makes the judge lenient must be kept up to date.
         if !culprits.is_empty() || self.chance_wait(resource) > HARMLESS_WAIT {
@@ -76,8 +76,19 @@ impl Judge {
         comparison.held_slots = if is_proven { comparison.held_slots.saturating_add(1) } else { 0 };
         let may_wait = resource == Network && comparison.held_slots <= slots(SLOW_MACHINE / 2);
         let is_due = is_proven && !(may_wait && comparison.evidence.is_late_without(|it| culprits.contains_key(it)));
-        let slow = culprits.into_keys().filter(|id| is_due && !self.is_busy(*id, resource));
-        slow.map(|id| (id, Some(self.diagnose(id, resource, &self.comparisons[resource].evidence)))).collect()
+        let slow = BTreeSet::from_iter(culprits.into_keys().filter(|id| is_due && !self.is_busy(*id, resource)));
+        if slow.is_empty() {
+            return Vec::new();
+        }
+        let cut_off = self.comparisons[resource].evidence.cut_off(&slow);
+        slow.into_iter().map(|id| (id, Some(self.diagnose(id, resource, cut_off.contains(&id))))).collect()
+    }
+
+    /// Counts the waits that none of the `culprits` was an end of, and then the others.
+    fn count_waits<'a>(&self, resource: Resource, culprits: impl IntoIterator<Item = &'a MachineId>) -> [Count; 2] {
+        let mut is_culprit = vec![false; self.machines.len()];
+        culprits.into_iter().for_each(|id| is_culprit[*id] = true);
+        self.comparisons[resource].evidence.count(|id| is_culprit[*id])
     }
 
     /// Several machines that reach the other voters, but not this one, are explained by one machine: this one.
@@ -89,8 +100,11 @@ impl Judge {
             let is_fitful = !is_starved && now >= leaderless.start + ticks(STALL);
             leaderless.contains(&now) && (*silence >= Some(ticks(SLOW_MACHINE)) || is_fitful)
         };
+        let unheard = Some(self.machines.iter().filter(is_unheard).count()).filter(|count| *count > 1)?;
+        // A machine tells only its peers, so nothing is known of one whose peers are all unheard too.
+        let is_known = |it: &&Machine| it.is_heard || it.peers.iter().any(|peer| self.machines[*peer].is_heard);
         // The cluster does without a fifth of its machines, as without a zone. So few may as well have lost this zone.
-        (self.machines.iter().filter(is_unheard).count() > (self.machines.len() / 5).max(1)).then_some(())?;
+        (unheard > self.machines.iter().filter(is_known).count() / 5).then_some(())?;
         let usual = self.comparisons[Network].usual;
         Some((own, Some(Verdict { ailment: Ailment::Cut, waited: SLOW_MACHINE, usual, harmless: HARMLESS_WAIT })))
     }
@@ -104,14 +118,14 @@ impl Judge {
         Census { peers: heard - count, slow: count - returning - mended, mended, returning, quota: heard * 2 / 5 }
     }
 
-    fn diagnose(&self, id: MachineId, resource: Resource, evidence: &Evidence) -> Verdict {
+    fn diagnose(&self, id: MachineId, resource: Resource, is_cut_off: bool) -> Verdict {
         let (machine, waited) = (&self.machines[id], self.machines[id].gauges[resource].late);
         let ailment = match resource {
             Disk => Ailment::Disk,
             Processor => Ailment::Processor,
             // Its stalls explain a good part of the wait.
             Network if machine.stall > (self.late_after(Network) / 2).max(waited / (2 * FACTOR)) => Ailment::Processor,
-            Network if evidence.is_cut(&id) => Ailment::Cut,
+            Network if is_cut_off => Ailment::Cut,
             Network => Ailment::Network,
         };
         Verdict { ailment, waited, usual: self.comparisons[resource].usual, harmless: self.harmless(resource) }
@@ -122,13 +136,15 @@ impl Judge {
         let has_committed = std::mem::replace(&mut self.epoch, epoch) != epoch || epoch.is_none();
         let suspects = (0..).zip(&self.machines).filter(|(_, machine)| machine.is_heard);
         let suspects = Vec::from_iter(suspects.filter_map(|(id, it)| Some((id, it.probation.as_ref()?.resource()))));
-        let sound = self.comparisons.each_ref().map(|it| {
-            let is_sound = |ends: &[MachineId; 2]| !ends.iter().any(|end| it.culprits.contains(end));
-            if suspects.is_empty() { Default::default() } else { it.evidence.count(is_sound) }
-        });
-        let judge = |(id, resource): (MachineId, Resource)| {
-            let Census { peers, slow, mended, returning, quota } = self.census(resource);
-            let late_on = self.machines[id].probation.as_mut()?.end_slots(slots, id, sound);
+        if suspects.is_empty() {
+            return Vec::new();
+        }
+        let sound = [Network, Processor, Disk].map(|it| self.count_waits(it, &self.comparisons[it].culprits)[0]);
+        let late_on = |&(id, _): &(MachineId, _)| self.machines[id].probation.as_mut()?.end_slots(slots, id, sound);
+        let late_on = Vec::from_iter(suspects.iter().map(late_on));
+        let censuses = [Network, Processor, Disk].map(|resource| self.census(resource));
+        let judge = |((id, resource), late_on): ((MachineId, Resource), Option<Resource>)| {
+            let Census { peers, slow, mended, returning, quota } = censuses[resource];
             if self.machines[id].probation.as_ref()?.transfer_wanted().is_some() {
                 self.be_curious(resource);
             }
@@ -143,11 +159,12 @@ impl Judge {
                 return Some((id, None));
             }
             // A verdict that came early may have taken slowness for silence, or a cut for slowness.
-            let verdict = late_on.map(|resource| self.diagnose(id, resource, &probation.evidence[resource]))?;
+            let is_cut_off = |resource: Resource| !probation.evidence[resource].cut_off(&[id].into()).is_empty();
+            let verdict = late_on.map(|resource| self.diagnose(id, resource, is_cut_off(resource)))?;
             matches!((probation.ailment(), verdict.ailment), (Ailment::Silent, _) | (Ailment::Network, Ailment::Cut))
                 .then_some((id, Some(verdict)))
         };
-        suspects.iter().copied().filter_map(judge).collect()
+        suspects.into_iter().zip(late_on).filter_map(judge).collect()
     }
 
     fn be_curious(&mut self, resource: Resource) {

@@ -34,8 +34,6 @@ pub(super) struct Gauge {
     bytes: u64,
     rate: f64,
     peak_rate: f64,
-    /// Until this tick, it has been asked for one or has just shown one.
-    witness_until: u64,
 }
 
 #[derive(Clone, Copy)]
@@ -64,6 +62,7 @@ impl Judge {
         if let Some((resource, took, stall)) = report.transfer {
             self.weigh_transfer(id, resource, Transfer { by: id, took, stall, tick: now });
         }
+        report.doubts.iter().for_each(|link| self.doubt(link));
         for other in Vec::from_iter(report.leaderless.iter().filter_map(|&other| self.machine_of(catalog, other))) {
             let known = &mut self.machines[other].leaderless;
             *known = if known.contains(&now) { known.start } else { now }..now + ticks(UNANSWERED);
@@ -150,7 +149,7 @@ impl Judge {
         let machine = &mut self.machines[id];
         machine.stall = machine.stall.max(transfer.stall.min(TRANSFER));
         if machine.is_peer(resource) {
-            machine.gauges[resource].witness_until = transfer.tick + ticks(MEMORY / 2);
+            self.comparisons[resource].asked_until.insert(id, transfer.tick + ticks(MEMORY / 2));
             self.comparisons[resource].transfers.push(transfer);
         } else if let (Some(probation), Some(usual)) = (&mut machine.probation, usual) {
             probation.note_transfer(resource, took, usual, longest);
@@ -190,6 +189,7 @@ impl Judge {
             // Of three machines' links, one slow machine has two.
             it.usual = quantile(it.latest.values().copied(), if resource == Disk { 2 } else { 4 }).unwrap_or_default();
             it.evidence.end_rounds(count);
+            it.asked_until.retain(|_, until| now < *until);
         }
     }
 
@@ -259,12 +259,14 @@ impl Judge {
             return probation.transfer_wanted();
         }
         let resource = [Network, Disk].into_iter().find(|&resource| {
-            now < self.comparisons[resource].curious_until
+            let Comparison { curious_until, asked_until, .. } = &self.comparisons[resource];
+            let asked = || asked_until.iter().filter(|(it, until)| now < **until && self.is_witness(**it, resource));
+            now < *curious_until
                 && self.is_witness(id, resource)
-                && now >= self.machines[id].gauges[resource].witness_until
-                && self.witnesses(resource).filter(|it| now < it.witness_until).count() < WITNESSES
+                && asked().all(|(it, _)| *it != id)
+                && asked().count() < WITNESSES
         })?;
-        self.machines[id].gauges[resource].witness_until = now + ticks(TRANSFER);
+        self.comparisons[resource].asked_until.insert(id, now + ticks(TRANSFER));
         Some(resource)
     }
 }

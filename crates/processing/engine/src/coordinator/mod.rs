@@ -330,6 +330,7 @@ impl Shell<'_> {
                 }));
                 return;
             }
+            Effect::Doubt(link) => return self.environment.meta.vitals().doubt(link),
             Effect::GiveWay => return self.execute(self.giving_way.once_more()),
             Effect::Enact(enact) => {
                 let meta = self.environment.meta.clone();

@@ -95,6 +95,7 @@ impl Coordinator {
 
     /// The first time, a new connection is the likely cure.
     pub(super) fn note_broken_links(&mut self, now: Moment, links: BTreeSet<Link>) {
+        self.effects.extend(links.iter().cloned().map(Effect::Doubt));
         let ends = BTreeSet::from_iter(links.iter().flatten().cloned());
         if self.blame.broken.is_disjoint(&ends) {
             note_round(&mut self.blame.evidence, &links);

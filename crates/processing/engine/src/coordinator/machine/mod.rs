@@ -134,6 +134,8 @@ pub(super) enum Effect {
     Enact(Enact),
     /// Have all roles do without some machines, or take them back.
     Quarantine(Quarantine),
+    /// Have two machines ping each other, which in a large cluster most pairs do not.
+    Doubt(Link),
     /// Let another coordinator take over, if there is one.
     GiveWay,
     /// Ask whether a machine apart from these fares better. It replaces one that is under way.

@@ -83,6 +83,8 @@ impl Coordinator {
         let (waits, mut before) = (self.present_waits(now, passed), std::mem::take(&mut self.stalls.waits));
         let own = (Work::Own, [(); 2].map(|()| self.stalls.own_machine.clone()));
         self.stalls.waits.extend(before.get(&own).filter(|_| self.stalls.has_own_step_failed).map(|it| (own, *it)));
+        let links = BTreeSet::from_iter(waits.keys().map(|(_, link)| link).filter(|[one, other]| one != other));
+        self.effects.extend(links.into_iter().cloned().map(Effect::Doubt));
         for (stall, (limit, was_busy)) in waits {
             // That time does not count. But if it began the wait anew, a worker that is often busy would never be found.
             let passed = if was_busy { Duration::ZERO } else { passed };

@@ -77,6 +77,8 @@ impl Harness {
                     format!("leave out {machines}{}{others}", if others.is_empty() { "" } else { " instead of " })
                 }
                 Effect::Probe(..) => "probe".to_owned(),
+                // It is only a hint to the judge.
+                Effect::Doubt(_) => continue,
                 Effect::GiveWay => "give way".to_owned(),
             };
             match (effect, sentences.last_mut().filter(|last| last.starts_with(&sentence))) {

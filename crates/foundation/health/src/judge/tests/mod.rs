@@ -1,12 +1,14 @@
 //! The judge and a real catalog, with probers that are only a function from a link to its delay.
 
+mod large;
+
 use weir_catalog::Query;
 use weir_catalog::changes::{Outcome, Registration};
 use weir_catalog::health::{Ailment, ListSuspects};
 use weir_catalog::sessions::NodeId;
 
 use super::*;
-use crate::Ping;
+use crate::{Peers, Ping};
 
 const QUICK: Duration = Duration::from_millis(1);
 const SLOW: Duration = Duration::from_millis(400);
@@ -17,6 +19,7 @@ struct Cluster {
     judge: Judge,
     probers: Vec<SessionId>,
     orders: Vec<Orders>,
+    peers: Vec<Peers>,
     ticks: u64,
     changes: u64,
 }
@@ -51,13 +54,14 @@ impl Cluster {
     fn new(machines: usize) -> Cluster {
         let catalog = Catalog::default();
         let (judge, orders) = (Judge::new(&catalog, "0"), vec![Orders::default(); machines]);
-        let mut cluster = Cluster { catalog, judge, probers: Vec::new(), orders, ticks: 0, changes: 0 };
+        let peers = vec![Peers::default(); machines];
+        let mut cluster = Cluster { catalog, judge, probers: Vec::new(), orders, peers, ticks: 0, changes: 0 };
         for machine in 0..machines {
             let node = NodeId { machine: machine.to_string(), role: Role::Prober, index: 0 };
             let registration = Registration {
                 node,
-                zone: String::new(),
-                address: None,
+                zone: (machine % 5).to_string(),
+                address: Some(weir_runtime::Address::new(&machine.to_string(), 1)),
                 nonce: 0,
                 replaces: None,
                 build: Default::default(),
@@ -94,17 +98,23 @@ impl Cluster {
     fn report(&mut self, machine: usize, world: World) {
         let ping = |(peer, &to): (usize, &SessionId)| Ping { to, waited: (world.ping)(machine, peer) };
         let transfer = self.orders[machine].transfer.map(|it| (it, (world.transfer)(machine), (world.stall)(machine)));
+        let Peers { digest, probers, .. } = &self.peers[machine];
+        let is_small = self.probers.len() <= Peers::MOST_FOR_ALL_PAIRS;
+        let is_pinged =
+            |&(peer, session): &(usize, &SessionId)| peer != machine && (is_small || probers.contains_key(session));
         let report = Report {
+            peers: Some(*digest),
             network_bytes: (world.bytes_per_second)(machine) / 5,
             stall: (world.stall)(machine),
             disk_wait: Some((world.disk)(machine)),
-            pings: self.probers.iter().enumerate().filter(|(peer, _)| *peer != machine).map(ping).collect(),
+            pings: self.probers.iter().enumerate().filter(is_pinged).map(ping).collect(),
             transfer,
             is_hurried: world.is_hurried,
             ..Report::default()
         };
         self.judge.heard(self.probers[machine], ConnectionId(machine as u64));
         self.orders[machine] = self.judge.take_report(&self.catalog, self.probers[machine], &report);
+        self.orders[machine].peers.iter().for_each(|peers| self.peers[machine] = peers.clone());
     }
 }
 
