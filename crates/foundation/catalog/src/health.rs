@@ -73,6 +73,18 @@ pub enum Ailment {
     Disk,
 }
 
+impl Ailment {
+    /// Whether the job may still commit with the machine's workers, though later.
+    pub fn is_slowness(self) -> bool {
+        matches!(self, Ailment::Network | Ailment::Processor)
+    }
+}
+
+/// For how long after a commit a job with this `interval` stays on a slow machine: two intervals, or less if they are long.
+pub fn longest_commit_gap(interval: Duration) -> Duration {
+    interval + interval.min(Duration::from_secs(3))
+}
+
 impl Verdicts {
     /// What stands against `machine`.
     pub fn suspect(&self, machine: &str) -> Option<&Suspect> {

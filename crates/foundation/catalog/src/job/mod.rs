@@ -36,6 +36,7 @@ pub use self::savepoints::{
 pub use self::sinks::{CloseSinks, LastOpened, OpenSinks, SinksToClose};
 pub use self::staging::{CancelStaged, ReadStaging, Staged, Staging, Successor, SwitchStaged};
 use crate::extents::{self, ExtentId, Extents, Span};
+use crate::health::longest_commit_gap;
 use crate::jobs::JobId;
 use crate::sessions::{Role, Session, SessionId};
 use crate::timelines::Position;
@@ -58,6 +59,9 @@ pub struct Job {
     importers: BTreeSet<SessionId>,
     /// The generation that completed the latest checkpoint. An import counts as generation 0.
     completed_by: Option<Generation>,
+    /// For how long the cluster had run by then. Since cluster version 3.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    completed_at_ms: Option<u64>,
     release: Release,
     #[serde(default, skip_serializing_if = "Staging::is_unused")]
     upgrades: Staging,
@@ -240,6 +244,14 @@ impl Catalog {
         self.sessions.get(coordinator).is_some_and(|session| session.is_suspect)
             && self.sessions.up(Role::Coordinator).any(Session::is_fit)
     }
+
+    /// Whether the machine of `coordinator` is only slow, and `job` still commits. It then chooses when to hand over.
+    fn is_slow_but_commits(&self, coordinator: &Session, job: &Job) -> bool {
+        let is_slow = self.health.suspect(&coordinator.node.machine).is_some_and(|it| it.verdict.ailment.is_slowness());
+        let Some((at_ms, settings)) = job.completed_at_ms.zip(self.plan.settings.as_ref()) else { return false };
+        let gap = Duration::from_millis(self.history.running_ms().saturating_sub(at_ms));
+        is_slow && job.is_established() && gap <= longest_commit_gap(settings.interval)
+    }
 }
 
 /// The coordinator resigns, if a fit one could take over. Whoever claims the job next fences it, as after a crash.
@@ -321,6 +333,7 @@ impl JobCommand for CompleteCheckpoint {
         }
         job.adopt(checkpoint, needed, extents)?;
         job.lost_records.complete(generation, checkpoint.epoch);
+        job.completed_at_ms = (plan.version >= ClusterVersion::THIRD).then_some(context.running_ms);
         if plan.version < ClusterVersion::SECOND || answers.is_none_or(|request| request == job.checkpoints_asked_for) {
             job.pin(
                 Savepoint { checkpoint, taken_at_ms: context.now_ms, program: job.release.program.clone() },
@@ -358,7 +371,8 @@ impl Job {
     }
 }
 
-/// Asks for the coordinator's session, unless it is down, or is a suspect while a fit coordinator is up.
+/// Asks for the coordinator's session, unless it is down, or is a suspect while a fit coordinator is up. One that is only
+/// slow stays for as long as its job commits.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct CurrentCoordinator;
 
@@ -366,8 +380,10 @@ impl JobQuery for CurrentCoordinator {
     type Reply = Option<Session>;
 
     fn answer_for(&self, job_id: JobId, catalog: &Catalog) -> Option<Session> {
-        let session = catalog.sessions.get(catalog.jobs[job_id].job.coordinator?)?;
-        (session.is_up && !catalog.is_needless_suspect(session.id)).then(|| session.clone())
+        let job = &catalog.jobs[job_id].job;
+        let session = catalog.sessions.get(job.coordinator?)?;
+        let is_borne = !catalog.is_needless_suspect(session.id) || catalog.is_slow_but_commits(session, job);
+        (session.is_up && is_borne).then(|| session.clone())
     }
 }
 

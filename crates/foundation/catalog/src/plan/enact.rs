@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 use weir_runtime::faults::reached;
+use weir_runtime::version::ClusterVersion;
 
 use super::Revision;
 use crate::job::Generation;
@@ -86,6 +87,11 @@ impl JobCommand for Enact {
         }
         if self.hands_over {
             reached("coordinator-hands-over");
+            let is_unasked =
+                catalog.plan.version >= ClusterVersion::THIRD && !catalog.should_hand_over(context.session);
+            if let Some(own) = catalog.sessions.get(context.session).filter(|own| is_unasked && own.is_suspect) {
+                catalog.plan.reason = format!("{} is slow", own.node.machine);
+            }
             catalog.jobs[job_id].job.coordinator = None;
             catalog.plan.handed_over_at = Some(catalog.jobs[job_id].job.generation);
             catalog.revise_plan();

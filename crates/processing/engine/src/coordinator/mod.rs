@@ -255,6 +255,7 @@ async fn lead(
     let _locating = has_own_log.then(|| host.spawn(brokers::follow(environment.meta.clone(), events.clone())));
     let workers = Workers::new(environment, leading.clone(), events.clone());
     let _following = host.spawn(workers.clone().follow());
+    let _following_slow = host.spawn(workers.clone().follow_slow());
     let _noting = host.spawn(diary::keep(environment.clone(), committer.clone(), leading.clone(), clock));
     let mut shell = Shell {
         environment,

@@ -112,9 +112,9 @@ impl Roster {
         now >= self.probation_until && (self.is_complete() || now >= self.changed_at + longest_wait)
     }
 
-    /// One of `members` that is a suspect, if the job can do without suspects.
-    pub fn needless_suspect<'a>(&self, members: &'a [Member]) -> Option<&'a Member> {
-        members.iter().find(|member| self.suspects.contains(&member.session)).filter(|_| self.has_fit_worker())
+    /// Those of `members` that are suspects, if the job can do without suspects.
+    pub fn needless_suspects<'a>(&self, members: &'a [Member]) -> impl Iterator<Item = &'a Member> {
+        members.iter().filter(|member| self.suspects.contains(&member.session) && self.has_fit_worker())
     }
 
     /// Those that are no suspects, with or without a place in the plan.

@@ -1,18 +1,19 @@
 //! The coordinator's connections to the workers, on which it asks each what it is doing.
 
 use std::cell::{Cell, RefCell};
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::convert::Infallible;
 use std::rc::Rc;
 use std::time::Duration;
 
 use tokio::sync::mpsc;
+use weir_catalog::health::{ListSuspects, Suspect};
 use weir_catalog::sessions::{ListSessions, Role, Session, SessionId};
 use weir_health::timeouts;
 use weir_runtime::{Backoff, Moment, Task};
 
 use super::Leading;
-use super::machine::Event;
+use super::machine::{Event, Slow};
 use super::roster::Member;
 use crate::protocol::{Hello, Notice, Order};
 use crate::{Environment, link};
@@ -78,8 +79,13 @@ impl Workers {
         let Environment { host, meta, .. } = &self.environment;
         let query = ListSessions { role: Some(Role::Worker) };
         let mut attending: BTreeMap<SessionId, Task<Infallible>> = BTreeMap::new();
-        let mut sessions = meta.query(query.clone()).await;
+        let (mut sessions, mut known) = (meta.query(query.clone()).await, BTreeSet::new());
         loop {
+            let reachable = sessions.iter().filter(|it| it.is_suspect && it.is_up && attending.contains_key(&it.id));
+            let before = std::mem::replace(&mut known, reachable.map(|it| it.id).collect());
+            if !known.is_subset(&before) {
+                self.tell_of_slow(&meta.query(ListSuspects).await).await;
+            }
             let suspects = sessions.iter().filter(|it| it.is_suspect).map(|it| it.id).collect();
             _ = self.events.send(Event::Suspects(suspects)).await;
             let mut before = std::mem::take(&mut attending);
@@ -101,6 +107,24 @@ impl Workers {
             }
             sessions = meta.watch(query.clone(), &sessions).await;
         }
+    }
+
+    /// Tells of the machines that are only slow, among which may be this one.
+    pub async fn follow_slow(self: Rc<Self>) -> Infallible {
+        let mut suspects = BTreeMap::new();
+        loop {
+            suspects = self.environment.meta.watch(ListSuspects, &suspects).await;
+            self.tell_of_slow(&suspects).await;
+        }
+    }
+
+    async fn tell_of_slow(&self, suspects: &BTreeMap<String, Suspect>) {
+        let meta = &self.environment.meta;
+        let slow = suspects.iter().filter(|(_, suspect)| suspect.verdict.ailment.is_slowness());
+        let machines = BTreeSet::from_iter(slow.map(|(machine, _)| machine.clone()));
+        let has_own = machines.contains(&meta.identity().machine)
+            && meta.query(ListSessions { role: Some(Role::Coordinator) }).await.iter().any(Session::is_fit);
+        _ = self.events.send(Event::Slow(Slow { machines, has_own })).await;
     }
 
     async fn attend(self: Rc<Self>, member: Member, delay: Duration) -> Infallible {

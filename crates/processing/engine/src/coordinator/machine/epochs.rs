@@ -82,7 +82,7 @@ impl Coordinator {
         tracing::debug!(target: "phases", epoch = epoch.0, decision_us, commit_us, total_us, "a checkpoint is over");
         push_bounded(&mut self.report.checkpoints, report, KEPT_CHECKPOINTS);
         (self.report.committed, self.report.problem) = (epoch, None);
-        self.failures = 0;
+        (self.failures, run.committed_at) = (0, Some(now));
 
         let at_work = machines(&run.members);
         tell_all(&mut self.effects, run, Order::Completed(run.generation, epoch));
@@ -90,9 +90,8 @@ impl Coordinator {
             self.retreat(now, setback);
         } else if self.switch.is_some() {
             self.switch_after_commit(now);
-        } else if self.roster.has_gathered(now) && self.has_better_workers() {
-            // Just after a commit, a restart has least to do twice.
-            self.change(now, "more workers are available".to_owned());
+        } else {
+            self.move_after_commit(now);
         }
         self.complete_next();
         self.stalls.note_commit(total);

@@ -12,6 +12,7 @@ mod reporting;
 mod savepoints;
 mod sidelining;
 mod stalls;
+mod suspects;
 mod switch;
 #[cfg(test)]
 mod tests;
@@ -22,7 +23,7 @@ use std::time::Duration;
 use weir_catalog::health::Quarantine;
 use weir_catalog::job::Generation;
 use weir_catalog::log::PlaceReaders;
-use weir_catalog::plan::{Assignment, Enact};
+use weir_catalog::plan::{Assignment, Enact, Revision};
 use weir_catalog::sessions::SessionId;
 use weir_runtime::{Moment, faults};
 
@@ -31,6 +32,7 @@ pub(super) use self::blame::Link;
 use self::savepoints::Pursuit;
 pub(super) use self::savepoints::Wish;
 use self::stalls::{LOOK, Stalls};
+pub(super) use self::suspects::Slow;
 use self::switch::Switch;
 use super::brokers::Brokers;
 use super::busy::Busy;
@@ -55,6 +57,8 @@ pub(super) struct Coordinator {
     pub can_overlap: bool,
     roster: Roster,
     phase: Phase,
+    /// That of the plan.
+    revision: Revision,
     /// What the plan asks, and has not got yet.
     switch: Option<Switch>,
     /// While a savepoint waits.
@@ -65,6 +69,7 @@ pub(super) struct Coordinator {
     failures: u32,
     pub stalls: Stalls,
     blame: Blame,
+    slow: Slow,
     /// What the wall clock read when the steady clock started, for reports.
     clock_start_ms: i64,
     report: JobReport,
@@ -94,6 +99,8 @@ pub(super) enum Event {
     Left(SessionId, String),
     /// These are now the workers whose machines have a verdict against them.
     Suspects(BTreeSet<SessionId>),
+    /// These are now only slow. A machine is named here before its workers are named as suspects.
+    Slow(Slow),
     Heard(SessionId, Notice),
     /// The log's partitions have these leaders now.
     Brokers(Box<Brokers>),
@@ -177,12 +184,14 @@ impl Coordinator {
             parts,
             can_overlap: false,
             phase: Phase::Preparing { recovered: None, not_before: now },
+            revision: assignment.revision,
             switch: None,
             savepoint: None,
             crowd: None,
             failures: 0,
             stalls: Stalls::default(),
             blame: Blame::default(),
+            slow: Slow::default(),
             clock_start_ms: wall_clock_ms - now.since_start().as_millis() as i64,
             report: JobReport::default(),
             freshness: Freshness::new(wall_clock_ms),
@@ -223,6 +232,7 @@ impl Coordinator {
                 self.update_suspects(now);
                 self.leave_suspects(now);
             }
+            Event::Slow(slow) => self.slow = slow,
             Event::Left(session, why) => self.handle_left(now, session, why),
             Event::Heard(session, notice) => self.handle_notice(now, session, notice),
             Event::Brokers(brokers) => self.stalls.brokers = *brokers,
@@ -256,6 +266,9 @@ impl Coordinator {
             Event::SavepointWanted(wish) => self.savepoint = wish.map(|wish| Pursuit::new(now, wish)),
             Event::Timer => {}
         }
+        if self.suspects_due().is_some_and(|deadline| deadline <= now) {
+            self.leave_suspects(now);
+        }
         self.look_at_progress(now);
         self.pursue_switch(now);
         if self.step_due().is_some_and(|deadline| deadline <= now) {
@@ -271,7 +284,7 @@ impl Coordinator {
     pub fn deadline(&self) -> Option<Moment> {
         // While a generation runs, the workers' answers keep the looks coming.
         let look = matches!(self.phase, Phase::Preparing { .. }).then(|| self.stalls.looked_at + LOOK);
-        self.step_due().into_iter().chain(self.switch_due()).chain(look).min()
+        self.step_due().into_iter().chain(self.switch_due()).chain(self.suspects_due()).chain(look).min()
     }
 
     /// How many workers the cluster is meant to have.

@@ -1,4 +1,4 @@
-//! What the coordinator makes of a worker's notices, of its leaving, and of a verdict on its machine.
+//! What the coordinator makes of a worker's notices, and of its leaving.
 
 use std::collections::BTreeSet;
 use std::time::Duration;
@@ -9,7 +9,6 @@ use weir_runtime::{Moment, faults};
 
 use super::epochs::barrier_period;
 use super::{Coordinator, Fault, Link, Phase, Setback, tell_all};
-use crate::coordinator::roster::Member;
 use crate::coordinator::run::Step;
 use crate::protocol::{Failure, Notice, Order, Progress, WorkerIndex};
 
@@ -34,17 +33,6 @@ impl Coordinator {
         if self.stalls.hung.remove(&session) {
             self.busy.forget(session);
             self.update_suspects(now);
-        }
-    }
-
-    /// Ends a generation that runs on a suspect. Waiting for one more commit could take any time.
-    pub(super) fn leave_suspects(&mut self, now: Moment) {
-        if let Phase::Running(run) = &self.phase
-            && let Some(Member { node, .. }) = self.roster.needless_suspect(&run.members)
-        {
-            faults::reached("job-leaves-a-suspect");
-            let cause = format!("lost {node}: its machine is silent or slow");
-            self.fail(now, Setback { cause, fault: Fault::Cluster });
         }
     }
 

@@ -35,6 +35,7 @@ pub(super) struct Switch {
 impl Coordinator {
     pub(super) fn replan(&mut self, now: Moment, assignment: Assignment) {
         let Assignment { revision, is_pending, should_hand_over, interval, places, reason, .. } = assignment;
+        self.revision = revision;
         self.roster.replan(&places);
         self.crowd = (!places.is_empty()).then(|| self.roster.expected());
         if let Some(interval) = interval {
@@ -114,12 +115,17 @@ impl Coordinator {
         self.prepare(now, Duration::ZERO);
     }
 
-    pub(super) fn has_better_workers(&self) -> bool {
+    fn has_better_workers(&self) -> bool {
         matches!(&self.phase, Phase::Running(run) if self.roster.has_better_than(&run.members))
     }
 
     fn enact(&mut self) {
-        let Some(Switch { enact, reason, .. }) = self.switch.take() else { return };
+        if let Some(Switch { enact, reason, .. }) = self.switch.take() {
+            self.enact_as(enact, &reason);
+        }
+    }
+
+    pub(super) fn enact_as(&mut self, enact: Enact, reason: &str) {
         if enact.hands_over {
             tracing::info!("handing the job over to another coordinator: {reason}");
             if let Phase::Running(run) = std::mem::replace(&mut self.phase, Phase::Resigned) {

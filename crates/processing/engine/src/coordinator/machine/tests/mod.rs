@@ -121,6 +121,12 @@ impl Harness {
         self.handle(Event::Suspects(workers.iter().copied().map(SessionId).collect()))
     }
 
+    /// Their machines are only slow.
+    fn find_slow(&mut self, workers: &[u64], has_own: bool) -> Vec<String> {
+        let machines = workers.iter().map(|worker| format!("m{worker}")).collect();
+        [self.handle(Event::Slow(Slow { machines, has_own })), self.suspect(workers)].concat()
+    }
+
     fn recover(&mut self) -> Vec<String> {
         self.generation.0 += 1;
         let checkpoint = Manifest { epoch: self.committed, ..Manifest::default() };

@@ -76,3 +76,55 @@ fn suspects_run_the_job_only_while_there_is_nobody_else() {
     assert_eq!([job.leave(1), job.recover(), job.wait(SETTLING)].concat(), ["stop 0 1", "recover", "deploy 2 to 0"]);
     assert_eq!([job.join(5), job.recover(), job.wait(SETTLING)].concat(), ["stop 0", "recover", "deploy 2 to 5"]);
 }
+
+/// Takes the next epoch to its commit, which comes so long after its barrier.
+fn commit_after(job: &mut Harness, time: Duration) -> Vec<String> {
+    assert_eq!([job.handle(Event::CheckpointWanted).len(), job.wait(time).len()], [1, 0]);
+    job.coordinator.mark(job.now, Default::default(), INTERVAL);
+    job.commit()
+}
+
+#[test]
+fn a_slow_machine_costs_nothing_while_lag_is_not_at_risk() {
+    let mut job = Harness::running(3);
+    assert_eq!(job.find_slow(&[2], true), NOTHING);
+    (0..100).for_each(|_| assert_eq!(commit_after(&mut job, SECOND).len(), 1));
+    assert_eq!(job.find_slow(&[], false), NOTHING);
+    (0..10).for_each(|_| assert_eq!(commit_after(&mut job, 3 * SECOND).len(), 1));
+}
+
+#[test]
+fn a_slow_machine_is_left_just_after_a_commit_once_lag_is_at_risk() {
+    let mut job = Harness::running(3);
+    assert_eq!(job.find_slow(&[2], false), NOTHING);
+    assert_eq!(commit_after(&mut job, 3 * SECOND), ["completed 2 to 0 1 2", "stop 0 1 2", "recover"]);
+    assert_eq!(job.recover(), ["deploy 2 to 0 1"]);
+    assert!(job.last_recovery().is_planned && job.last_recovery().cause == "m2 is slow");
+}
+
+#[test]
+fn a_slow_coordinator_hands_over_then() {
+    let mut job = Harness::running(3);
+    assert_eq!(job.find_slow(&[2], true), NOTHING);
+    assert_eq!(commit_after(&mut job, 3 * SECOND), ["completed 2 to 0 1 2", "stop 0 1 2", "hand over"]);
+}
+
+#[test]
+fn a_slow_machine_costs_a_recovery_if_no_commit_comes() {
+    let mut job = Harness::running(3);
+    assert_eq!([job.find_slow(&[2], false), job.wait(INTERVAL)].concat(), ["inject 2 to 0 1 2"]);
+    assert_eq!(job.after(3 * SECOND), ["stop 0 1 2", "recover"]);
+    assert!(job.last_recovery().is_failure);
+    assert_eq!(Harness::restoring(3).find_slow(&[2], false), ["stop 0 1 2", "recover"]);
+}
+
+#[test]
+fn a_slow_machine_keeps_no_other_from_returning() {
+    let mut job = without_a_zone();
+    assert_eq!([job.find_slow(&[1], false), job.wait(RETURNING)], [NOTHING; 2]);
+    for _ in 0..RETURNING_SUSPECTS.as_secs() - RETURNING.as_secs() - 1 {
+        assert_eq!(commit_after(&mut job, SECOND).len(), 1);
+    }
+    assert_eq!(commit_after(&mut job, SECOND)[1..], ["stop 0 1", "recover"]);
+    assert!(job.recover()[0].ends_with("to 0 2 3"));
+}
