@@ -57,6 +57,9 @@ pub struct Report {
     /// The [digest](Peers::digest) of a prober's peers.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub peers: Option<u64>,
+    /// The [overdue](Orders::overdue) probers that do not answer this one, though it has lately met no other delay.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub unanswered: Vec<SessionId>,
     /// Pairs of machines between which the job gets no answer.
     #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
     pub doubts: BTreeSet<[String; 2]>,
@@ -88,6 +91,9 @@ pub struct Orders {
     /// The prober's peers, if they have changed.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub peers: Option<Peers>,
+    /// The peers whose machines have missed a report. Ping them at once.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub overdue: Vec<SessionId>,
 }
 
 /// The probers that one prober pings.

@@ -90,13 +90,17 @@ pub const STILL_BUSY: Duration = seconds(2);
 
 /// A machine none of whose processes has been heard for this long is silent, unless most others are quiet too.
 pub const SILENT_MACHINE: Duration = seconds(1);
+/// This is enough where nothing has lately been late, if its peers get no answer either.
+pub const MISSING_MACHINE: Duration = milliseconds(600);
+/// How long they wait for that answer.
+pub const ROLL_CALL: Duration = milliseconds(150);
 /// A single process is down once it has missed this many beats.
 pub const MISSED_BEATS: u32 = 3;
 /// A worker may miss one more, in which its watchdog finds the voters' leader.
 pub const WORKERS_MISSED_BEATS: u32 = MISSED_BEATS + 1;
 /// A process whose connection has closed is down unless it is heard from within this.
 pub const RECONNECTING: Duration = milliseconds(700);
-/// How long a new leader takes everybody to have been silent. An election lasts longer, and all search for it meanwhile.
+/// How long a new leader takes everybody to have been silent. An election lasts about as long, and all search for it meanwhile.
 pub const ELECTION: Duration = milliseconds(500);
 /// A session that has been silent for this long is over.
 pub const SESSION: Duration = seconds(60);
@@ -135,7 +139,7 @@ pub const PROBATION_AFTER_STALL: [Duration; 4] = [seconds(20), seconds(50), seco
 
 /// A failure of one worker closes its connections, and so fails its peers. They wait this long to say so.
 pub const RIGHT_OF_WAY: Duration = milliseconds(100);
-/// Unless all workers are there, a generation starts only once none has come or gone for this long.
+/// Unless all workers are there or found silent, a generation starts only once none has come or gone for this long.
 pub const SETTLING: Duration = milliseconds(300);
 /// The same when the cluster starts, and its processes take longer to appear.
 pub const FIRST_SETTLING: Duration = milliseconds(1500);
@@ -196,6 +200,8 @@ const fn longer(one: Duration, other: Duration) -> Duration {
 const _: () = {
     assert!(is_shorter(ROUND, SLOT), "each slot hears from each prober");
     assert!(is_shorter(ROUND.saturating_mul(MISSED_BEATS), SILENT_MACHINE), "one lost packet is no silence");
+    assert!(is_shorter(BEAT, MISSING_MACHINE), "a machine is not missing while any of its processes beats");
+    assert!(is_shorter(SLOT.saturating_add(ROLL_CALL), MISSING_MACHINE), "by then its peers have tried it");
     assert!(is_shorter(SILENT_MACHINE, SLOW_MACHINE), "a dead machine is not first taken for a slow one");
     assert!(is_shorter(PING, SLOW_MACHINE), "pings that a healed cut has left hanging convict nobody");
     assert!(is_shorter(CYCLE, PROBATION_AFTER_CUT[0]), "a probation tries every link");
@@ -211,7 +217,7 @@ const _: () = {
     assert!(is_shorter(LOOK.saturating_mul(3 * looks_at_once(4000)), UNANSWERED), "one of a crowd is excused in time");
     assert!(is_shorter(LOOK.saturating_mul(MISSED_LOOKS + 1), worker_beat(1).saturating_mul(2)), "a busy one stays up");
     assert!(is_shorter(worker_beat(1).saturating_mul(WORKERS_MISSED_BEATS), UNANSWERED), "a paused one is down first");
-    assert!(is_shorter(ROUND, SETTLING), "machines that fall silent together cost one generation");
+    assert!(is_shorter(ROUND, SETTLING), "machines that are found slow together cost one generation");
     assert!(is_shorter(PROBATION_AFTER_SILENCE[0], RETURNING), "and one more when they return together");
     assert!(is_shorter(PROBATION_AFTER_SILENCE[1], RETURNING_SUSPECTS), "even if one of them has relapsed");
     assert!(is_shorter(poll(4000), ABANDONED), "no worker hangs up on a live coordinator");

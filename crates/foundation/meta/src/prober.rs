@@ -15,7 +15,9 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use weir_catalog::health::ListProbers;
 use weir_catalog::sessions::SessionId;
-use weir_health::timeouts::{ALERT, CYCLE, HARMLESS_WAIT, PING, ROUND, SILENT_MACHINE, TRANSFER, large_ping};
+use weir_health::timeouts::{
+    ALERT, CYCLE, HARMLESS_WAIT, MEMORY, PING, ROLL_CALL, ROUND, SILENT_MACHINE, TRANSFER, large_ping,
+};
 use weir_health::{Orders, Peers, Ping, Resource};
 use weir_runtime::rpc::{self, CallError, Client, Service};
 use weir_runtime::{Address, Durability, Host, Moment};
@@ -70,6 +72,7 @@ pub async fn probe(host: &Host, identity: Identity) -> io::Error {
                 _ = prober.meta.ended() => host.sleep(REJOINING_PAUSE).await,
                 never = prober.keep_pinging() => match never {},
                 never = prober.keep_following() => match never {},
+                never = prober.keep_calling_the_overdue() => match never {},
                 never = prober.keep_transferring() => match never {},
                 never = prober.keep_minding_the_leader() => match never {},
             }
@@ -88,6 +91,8 @@ struct Prober {
     /// In the order in which they are next pinged.
     peers: RefCell<VecDeque<Rc<Peer>>>,
     alert_until: Cell<Moment>,
+    /// Until then it has met a delay too recently, or has not run for long enough, to take a late answer for none.
+    erratic_until: Cell<Moment>,
     is_suspect: Cell<bool>,
     /// The [digest](Peers::digest) of those two.
     digest: Cell<u64>,
@@ -113,7 +118,8 @@ struct Peer {
 impl Prober {
     fn new(host: &Host, meta: Meta) -> Prober {
         let (alert_until, peers, is_suspect, digest, acquaintances) = Default::default();
-        Prober { host: host.clone(), meta, alert_until, peers, is_suspect, digest, acquaintances }
+        let erratic_until = Cell::new(host.now() + MEMORY);
+        Prober { host: host.clone(), meta, alert_until, erratic_until, peers, is_suspect, digest, acquaintances }
     }
 
     /// Keeps the list of peers up to date.
@@ -187,10 +193,44 @@ impl Prober {
             self.meta.vitals().report.borrow_mut().peers = Some(self.digest.get());
             self.meta.beat_now();
             self.begin_round();
-            self.meta.vitals().note_stall(self.host.sleep_watchfully(ROUND).await);
+            self.sleep(ROUND).await;
             for peer in self.peers.borrow().iter() {
                 peer.pinged_at.get().inspect(|pinged_at| self.note(peer, self.host.now() - *pinged_at));
             }
+        }
+    }
+
+    /// Tells the judge which of the peers that it misses do not answer here either.
+    async fn keep_calling_the_overdue(self: &Rc<Self>) -> Infallible {
+        let mut orders = self.meta.orders();
+        loop {
+            _ = orders.changed().await;
+            let Orders { overdue, late_after, .. } = orders.borrow_and_update().clone();
+            let peers = Vec::from_iter(self.peers.borrow().iter().filter(|it| overdue.contains(&it.session)).cloned());
+            if peers.is_empty() || self.host.now() < self.erratic_until.get() {
+                continue;
+            }
+            peers.iter().for_each(|peer| self.begin_ping(peer));
+            let asked_at = self.host.now();
+            self.sleep(ROLL_CALL.max(late_after)).await;
+            let is_unanswered = |peer: &&Rc<Peer>| peer.pinged_at.get().is_some_and(|at| at <= asked_at);
+            let unanswered = Vec::from_iter(peers.iter().filter(is_unanswered).map(|peer| peer.session));
+            if !unanswered.is_empty() && self.host.now() >= self.erratic_until.get() {
+                self.meta.vitals().report.borrow_mut().unanswered = unanswered;
+                self.meta.beat_now();
+            }
+        }
+    }
+
+    async fn sleep(&self, time: Duration) {
+        let stall = self.host.sleep_watchfully(time).await;
+        self.meta.vitals().note_stall(stall);
+        self.note_delay(stall);
+    }
+
+    fn note_delay(&self, waited: Duration) {
+        if waited > HARMLESS_WAIT {
+            self.erratic_until.set(self.host.now() + MEMORY);
         }
     }
 
@@ -201,12 +241,16 @@ impl Prober {
         let calm_pings = peers.len().div_ceil(CYCLE.div_duration_f64(ROUND) as usize);
         let count = calm_pings.max(if is_alert { ALERT_PINGS } else { 0 }).min(peers.len());
         for (place, peer) in peers.iter().enumerate() {
-            if (place < count || peer.is_late.get()) && peer.pinged_at.get().is_none() {
-                peer.pinged_at.set(Some(now));
-                self.host.spawn(self.clone().ping(peer.clone())).detach();
-            }
+            (place < count || peer.is_late.get()).then(|| self.begin_ping(peer));
         }
         peers.rotate_left(count);
+    }
+
+    fn begin_ping(self: &Rc<Self>, peer: &Rc<Peer>) {
+        if peer.pinged_at.get().is_none() {
+            peer.pinged_at.set(Some(self.host.now()));
+            self.host.spawn(self.clone().ping(peer.clone())).detach();
+        }
     }
 
     async fn ping(self: Rc<Self>, peer: Rc<Peer>) {
@@ -219,6 +263,7 @@ impl Prober {
         // A prober that refuses is restarting, which says nothing of its machine's speed.
         if let (Some(pinged_at), Ok(_) | Err(CallError::TimedOut(_))) = (peer.pinged_at.take(), &outcome) {
             self.note(&peer, self.host.now() - pinged_at);
+            outcome.is_ok().then(|| self.note_delay(self.host.now() - pinged_at));
         }
         peer.is_connected.set(outcome.is_ok());
     }

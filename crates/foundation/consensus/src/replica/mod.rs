@@ -56,6 +56,8 @@ pub struct Replica {
     is_reluctant: bool,
     /// Ticks since it last had a leader, or campaigned. Unlike the library's count, a vote for another does not end it.
     leaderless_ticks: usize,
+    /// For how many ticks it has followed leaders without missing a heartbeat.
+    punctual_ticks: usize,
     /// The latest term in which it has seen a leader commit.
     settled_term: u64,
     /// The term in which it last gave up its campaign for a rival's, and for how much longer it keeps out.
@@ -136,6 +138,7 @@ impl Replica {
             read_rounds: 0,
             is_reluctant: false,
             leaderless_ticks: 0,
+            punctual_ticks: 0,
             download: None,
             piece_bytes: PIECE_BYTES,
             sending_ticks: 0,

@@ -6,12 +6,14 @@ use std::ops::Range;
 use raft::StateRole;
 use weir_runtime::faults::reached;
 
-use super::{LOYAL_TICKS, Replica};
+use super::{HEARTBEAT_TICKS, LOYAL_TICKS, Replica};
 use crate::outbox::Letter;
 use crate::{LogId, raft_id};
 
 /// How long a follower waits for its leader. It starts after the others' loyalty has run out.
 const PATIENCE_TICKS: Range<usize> = LOYAL_TICKS + 1..13;
+/// A follower that has missed no heartbeat for this long gives its leader up sooner.
+const PUNCTUAL_TICKS: usize = 150;
 /// A voter below its floor that has had no leader for this long asks for a lower one.
 const STUCK_TICKS: usize = 15;
 /// A leader whose disk takes this long over a write makes way for another, if there is one.
@@ -39,6 +41,7 @@ impl Replica {
         self.keep_patience();
         self.deferring_ticks = self.deferring_ticks.saturating_sub(1);
         self.node.tick();
+        self.miss_punctual_leader();
         self.leaderless_ticks = match self.node.raft.state {
             StateRole::Leader => 0,
             _ if self.leader().is_some() => self.node.raft.election_elapsed,
@@ -56,6 +59,17 @@ impl Replica {
             self.node.campaign().expect("a voter may always campaign");
         } else if self.leader().is_some() {
             self.redraw_patience(random);
+        }
+    }
+
+    /// Ends its loyalty at the first heartbeat that is missed after a long time without. A leader that is starved, far away or
+    /// on a lossy link misses some all the time, and is given the whole of [`LOYAL_TICKS`].
+    fn miss_punctual_leader(&mut self) {
+        let raft = &mut self.node.raft;
+        if raft.state == StateRole::Follower && raft.election_elapsed < 2 * HEARTBEAT_TICKS {
+            self.punctual_ticks += 1;
+        } else if std::mem::take(&mut self.punctual_ticks) >= PUNCTUAL_TICKS && raft.state == StateRole::Follower {
+            raft.election_elapsed = raft.election_elapsed.max(LOYAL_TICKS);
         }
     }
 

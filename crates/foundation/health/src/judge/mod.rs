@@ -3,6 +3,7 @@
 mod harm;
 mod peers;
 mod probation;
+mod silence;
 #[cfg(test)]
 mod tests;
 mod verdicts;
@@ -18,10 +19,11 @@ use weir_catalog::job::Epoch;
 use weir_catalog::sessions::{Role, SessionId};
 
 use self::probation::Probation;
+use self::silence::Absence;
 use self::waits::{Gauge, Transfer};
 use crate::Resource::{Disk, Network, Processor};
 use crate::presence::{ConnectionId, Presence};
-use crate::timeouts::{MEMORY, SILENT_MACHINE, SLOT, SLOW_MACHINE, TICK, slots, ticks};
+use crate::timeouts::{MEMORY, MISSING_MACHINE, SILENT_MACHINE, SLOT, SLOW_MACHINE, TICK, slots, ticks};
 use crate::{FACTOR, Orders, Report, Resource};
 
 /// A machine's place in the judge's own list.
@@ -95,6 +97,7 @@ struct Machine {
     doubts: BTreeMap<MachineId, u64>,
     /// For how many ticks none of its processes has been heard. `None` while it has no prober.
     silence: Option<u64>,
+    absence: Absence,
     /// While it is not heard, others' waits for it say nothing new.
     is_heard: bool,
     gauges: [Gauge; 3],
@@ -115,7 +118,9 @@ impl Judge {
     /// The judge of a voter on `own_machine` that has just become the leader.
     pub fn new(catalog: &Catalog, own_machine: &str) -> Judge {
         let (presence, epoch) = (Presence::taking_over(&catalog.sessions), catalog.latest_epoch());
-        Judge { presence, epoch, own_machine: own_machine.to_owned(), ..Judge::default() }
+        let mut judge = Judge { presence, epoch, own_machine: own_machine.to_owned(), ..Judge::default() };
+        judge.call_roll(catalog);
+        judge
     }
 
     /// Notes a sign of life.
@@ -142,7 +147,9 @@ impl Judge {
         let transfer = machine.filter(|_| is_prober).and_then(|id| self.hear_prober(id));
         let (late_after, is_alert) = (self.late_after(Network), self.presence.now < self.alert_until);
         let peers = machine.zip(report.peers).and_then(|(id, holds)| self.peers_of(catalog, id, holds));
-        Orders { revision: catalog.health.revision(), late_after, is_alert, transfer, gives_peers: is_prober, peers }
+        let overdue = machine.filter(|_| is_prober).map(|id| self.overdue_peers(id)).unwrap_or_default();
+        let revision = catalog.health.revision();
+        Orders { revision, late_after, is_alert, transfer, gives_peers: is_prober, peers, overdue }
     }
 
     /// Takes in how late the leader woke for a tick, and for how long its write has been under way. It has no session.
@@ -157,10 +164,11 @@ impl Judge {
     pub fn tick(&mut self, catalog: &Catalog, took: Duration) -> Vec<Change> {
         // Where most machines are heard only fitfully, one that is quiet for a little longer is no worse.
         let slack = ticks(self.usual_gap * FACTOR);
-        let silent_after = Some(self.call_roll(catalog) + slack);
-        let is_silent = |name: &str| self.ids.get(name).is_some_and(|id| self.machines[*id].silence >= silent_after);
+        let silent_after = self.call_roll(catalog) + slack;
+        self.find_silent(silent_after);
+        let is_silent = |name: &str| self.ids.get(name).is_some_and(|id| self.machines[*id].absence.is_silent);
         let mut changes = self.presence.tick(&catalog.sessions, slack, is_silent);
-        let mut verdicts = self.judge_silence(silent_after);
+        let mut verdicts = self.judge_silence();
         // A leader that is slow itself ticks slowly, and must find that out as soon as another would. One pause is no proof.
         self.slot_age += took.clamp(TICK, SLOW_MACHINE / 2);
         if let count @ 1.. = self.slot_age.div_duration_f64(SLOT) as u32 {
@@ -229,7 +237,8 @@ impl Machine {
     /// Says whether its standing has changed.
     fn follow_catalog(&mut self, catalog: &Catalog) -> bool {
         let suspect = catalog.health.suspect(&self.name);
-        let is_heard = self.silence.is_some_and(|silence| silence < ticks(SILENT_MACHINE));
+        let limit = if self.absence.is_silent { MISSING_MACHINE } else { SILENT_MACHINE };
+        let is_heard = self.silence.is_some_and(|silence| silence < ticks(limit));
         if self.probation.as_ref().map(|probation| &probation.suspect) != suspect {
             self.pending_until = 0;
         } else if self.is_heard == is_heard {

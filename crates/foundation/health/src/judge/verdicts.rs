@@ -1,7 +1,6 @@
 //! From evidence to verdicts.
 
 use std::collections::BTreeSet;
-use std::time::Duration;
 
 use weir_catalog::Catalog;
 use weir_catalog::health::{Ailment, Verdict};
@@ -11,11 +10,11 @@ use super::{Judge, Machine, MachineId};
 use crate::Resource::{Disk, Network, Processor};
 use crate::evidence::Count;
 use crate::presence::REPEAT_TICKS;
-use crate::timeouts::{HARMLESS_WAIT, SLOW_MACHINE, STALL, TICK, slots, ticks};
+use crate::timeouts::{HARMLESS_WAIT, SLOW_MACHINE, STALL, slots, ticks};
 use crate::{Account, FACTOR, Resource};
 
 /// Each machine with its new verdict, or with none if it is released.
-type Verdicts = Vec<(MachineId, Option<Verdict>)>;
+pub(super) type Verdicts = Vec<(MachineId, Option<Verdict>)>;
 
 /// How the machines that are heard stand, on one resource.
 struct Census {
@@ -31,16 +30,6 @@ struct Census {
 }
 
 impl Judge {
-    pub(super) fn judge_silence(&self, silent_after: Option<u64>) -> Verdicts {
-        let is_new =
-            |it: &Machine| it.silence >= silent_after && it.probation.as_ref().is_none_or(|it| it.resource() == Disk);
-        let verdict = |it: &Machine| {
-            let waited = TICK * it.silence.unwrap_or(0) as u32;
-            Verdict { ailment: Ailment::Silent, waited, usual: Duration::ZERO, harmless: HARMLESS_WAIT }
-        };
-        (0..).zip(&self.machines).filter(|(_, it)| is_new(it)).map(|(id, it)| (id, Some(verdict(it)))).collect()
-    }
-
     pub(super) fn judge_waits(&mut self, resource: Resource) -> Verdicts {
         let Census { peers, slow, mended, quota, .. } = self.census(resource);
         // One machine that is slow beside sound ones is never how the cluster is. It takes two others to show that.

@@ -62,6 +62,9 @@ impl Judge {
         if let Some((resource, took, stall)) = report.transfer {
             self.weigh_transfer(id, resource, Transfer { by: id, took, stall, tick: now });
         }
+        for peer in Vec::from_iter(report.unanswered.iter().filter_map(|&peer| self.machine_of(catalog, peer))) {
+            self.machines[peer].absence.note_witness(id, now);
+        }
         report.doubts.iter().for_each(|link| self.doubt(link));
         for other in Vec::from_iter(report.leaderless.iter().filter_map(|&other| self.machine_of(catalog, other))) {
             let known = &mut self.machines[other].leaderless;
@@ -80,6 +83,7 @@ impl Judge {
         let machine = &mut self.machines[id];
         machine.timer = machine.timer.max(stall.min(TRANSFER));
         machine.stall = machine.stall.max(machine.timer);
+        (stall > HARMLESS_WAIT).then(|| machine.absence.note_delay(self.presence.now));
         self.weigh_wait(Processor, [id, id], waiter, stall, stall);
         if let Some(waited) = disk_wait.filter(|_| self.machines[id].is_peer(Disk)) {
             self.weigh_wait(Disk, [id, id], None, waited, waited);
@@ -255,6 +259,7 @@ impl Judge {
         let (now, machine) = (self.presence.now, &mut self.machines[id]);
         let gap = TICK * machine.reported_at.replace(now).map_or(0, |before| now - before) as u32;
         machine.gap = machine.gap.max(gap.saturating_sub(SLOT).min(TRANSFER));
+        (gap > SLOT + TICK).then(|| machine.absence.note_delay(now));
         if let Some(probation) = &machine.probation {
             return probation.transfer_wanted();
         }

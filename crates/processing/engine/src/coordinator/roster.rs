@@ -1,6 +1,7 @@
 //! Which workers a generation runs on, and when to stop waiting for more.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
 
 use weir_catalog::sessions::{NodeId, SessionId};
 use weir_health::timeouts::{FIRST_SETTLING, RETURNING, RETURNING_SUSPECTS, SETTLING};
@@ -97,8 +98,9 @@ impl Roster {
     /// When a generation may start without waiting for more news. `None` while there are no workers.
     pub fn ready_at(&self) -> Option<Moment> {
         let settled_at = if self.count_welcome() + self.suspects.len() >= self.expected {
-            // Verdicts explain all who are missing, so only more verdicts are worth waiting for.
-            self.changed_at.min(self.judged_at) + SETTLING
+            // Verdicts explain all who are missing, so only more verdicts are worth waiting for. Those of silence come together.
+            let is_any_heard = self.suspects.iter().any(|session| self.workers.contains_key(session));
+            self.changed_at.min(self.judged_at) + if is_any_heard { SETTLING } else { Duration::ZERO }
         } else {
             self.changed_at + if self.are_starting { FIRST_SETTLING } else { SETTLING }
         };
