@@ -75,6 +75,8 @@ ones to quote.
 | [measuring-slow-machines](measuring-slow-machines.md) | what each slow fault cost before the redesign and after, and what pings show of it |
 | [shorter-recovery](shorter-recovery.md) | where a dead machine's seven seconds went: timers, one after another |
 | [health](health.md) | one judge in place of eleven mechanisms, and why not finding a slow machine is the hard part |
+| [few-peers](few-peers.md) | pinging 17 machines and not all, and a judge whose work grows with the machines |
+| [cheaper-verdicts](cheaper-verdicts.md) | shorter timers only where nothing has been late, and leaving a slow machine at a commit |
 | [one-quarantine](one-quarantine.md) | health as one mechanism, and why it is only a sixth smaller |
 | [scale](scale.md) | what broke between 120 workers and 1,000. A relay for commands lost: it is in `7480400` |
 | [new-job](new-job.md) | `weir new`, what its builds cost, and a tutorial that is a test |

@@ -51,7 +51,7 @@ fn machines_that_lose_a_zone_together_cost_one_generation() {
 #[test]
 fn so_they_do_in_a_large_cluster() {
     check_seeds(0..4, async |simulation| {
-        let trial = running_on(&simulation, MANY_MACHINES).await;
+        let trial = running_as(&simulation, shape(MANY_MACHINES, MANY_MACHINES)).await;
         let before = trial.cluster.report().await.unwrap().generation.0;
         cut_from_a_zone(&simulation, &trial, 3);
         simulation.sleep(SECOND * 20).await;
@@ -64,8 +64,9 @@ fn so_they_do_in_a_large_cluster() {
 #[test]
 fn a_cut_between_two_workers_of_a_large_cluster_ends_in_a_verdict_that_lasts() {
     check_seeds(0..4, async |simulation| {
-        let trial = running_on(&simulation, MANY_MACHINES).await;
-        // Neighbours in a zone exchange records directly.
+        let mut shape = shape(MANY_MACHINES, MACHINES);
+        shape.job.most_direct_workers = Some(MACHINES);
+        let trial = running_as(&simulation, shape).await;
         let [one, other] = [0, ZONES].map(|step| &trial.cluster.machines[20 + simulation.seed() as usize + step]);
         simulation.cut_one_way(one, other);
         simulation.cut_one_way(other, one);
@@ -73,18 +74,22 @@ fn a_cut_between_two_workers_of_a_large_cluster_ends_in_a_verdict_that_lasts() {
         let before = trial.cluster.report().await.unwrap();
         assert!(longest_gap(&simulation, &trial, SECOND * 70).await < SECOND * 2);
         let after = trial.cluster.report().await.unwrap();
-        assert_eq!((after.generation, after.workers.len()), (before.generation, MANY_MACHINES - 1));
+        assert_eq!((after.generation, after.workers.len()), (before.generation, MACHINES - 1));
     });
 }
 
 async fn running(simulation: &Simulation) -> Trial {
-    running_on(simulation, MACHINES).await
+    running_as(simulation, shape(MACHINES, MACHINES)).await
 }
 
-async fn running_on(simulation: &Simulation, machines: usize) -> Trial {
-    let mut shape = Shape::usual(machines);
+fn shape(machines: usize, workers: usize) -> Shape {
+    let mut shape = Shape::usual(workers);
     (shape.machines, shape.store) = (machines, weir_store::Settings::new(machines, ZONES));
     (shape.job.interval, shape.job.partitions) = (SECOND, 5);
+    shape
+}
+
+async fn running_as(simulation: &Simulation, shape: Shape) -> Trial {
     let trial = Trial::start(simulation, shape).await;
     trial.expect_progress().await;
     simulation.sleep(SECOND * 5).await;

@@ -71,6 +71,19 @@ fn a_suspect_coordinates_only_while_no_fit_coordinator_is_up() {
 }
 
 #[test]
+fn a_coordinator_that_is_only_slow_stays_for_as_long_as_its_job_commits() {
+    let (mut fixture, [first, second]) = running();
+    fixture.catalog.plan.version = ClusterVersion::THIRD;
+    fixture.catalog.plan.settings = Some(Settings { interval: Duration::from_secs(1), ..Settings::default() });
+    let manifest = fixture.write(first);
+    assert_eq!(fixture.execute(first, decision(2, 1, manifest, &[])), Ok(()));
+    judge(&mut fixture, 0, Ailment::Network);
+    assert_eq!(fixture.execute(second, RELEASE), Err(Refusal::NotCoordinator));
+    fixture.catalog.pass_time_to(fixture.catalog.history.running_ms() + 2001);
+    assert_eq!(fixture.execute(second, RELEASE), Ok(Generation(3)));
+}
+
+#[test]
 fn a_fit_coordinator_whose_machine_is_leaving_does_not_make_way_for_a_suspect() {
     let (mut fixture, [first, second]) = running();
     let leaving = PlannedMachine { name: "0".to_owned(), duty: Duty::Removed, ..PlannedMachine::default() };

@@ -32,8 +32,6 @@ pub(super) struct Run {
     pub prepared: VecDeque<Prepared>,
     /// What has gone wrong during that. It waits for the commit, to save the epoch.
     pub failure: Option<Setback>,
-    /// When it last committed.
-    pub committed_at: Option<Moment>,
     pub catching_up: BTreeSet<WorkerIndex>,
     pub activities: Vec<Activity>,
     pub histories: Vec<History>,
@@ -91,7 +89,6 @@ impl Run {
             counts: restored.counts.clone(),
             prepared: VecDeque::new(),
             failure: None,
-            committed_at: None,
             members,
             epoch: restored.next_epoch(),
             first_epoch: restored.next_epoch(),

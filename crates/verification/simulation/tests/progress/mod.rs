@@ -3,6 +3,7 @@
 mod limping;
 mod slow_links;
 mod third_store;
+mod verdicts;
 
 use std::pin::pin;
 use std::sync::atomic::{AtomicU32, Ordering::Relaxed};

@@ -1,6 +1,7 @@
 //! The judge and a real catalog, with probers that are only a function from a link to its delay.
 
 mod large;
+mod silence;
 
 use weir_catalog::Query;
 use weir_catalog::changes::{Outcome, Registration};
@@ -34,6 +35,8 @@ struct World<'a> {
     stall: &'a dyn Fn(usize) -> Duration,
     is_heard: &'a dyn Fn(usize) -> bool,
     is_hurried: bool,
+    /// Whether it tells of overdue peers that do not answer.
+    testifies: &'a dyn Fn(usize) -> bool,
 }
 
 const SOUND: World = World {
@@ -44,6 +47,7 @@ const SOUND: World = World {
     stall: &|_| Duration::ZERO,
     is_heard: &|_| true,
     is_hurried: false,
+    testifies: &|_| false,
 };
 
 fn slow_if(is_slow: bool) -> Duration {
@@ -61,7 +65,7 @@ impl Cluster {
             let registration = Registration {
                 node,
                 zone: (machine % 5).to_string(),
-                address: Some(weir_runtime::Address::new(&machine.to_string(), 1)),
+                address: Some(weir_runtime::Address::new(machine.to_string(), 1)),
                 nonce: 0,
                 replaces: None,
                 build: Default::default(),
@@ -102,7 +106,9 @@ impl Cluster {
         let is_small = self.probers.len() <= Peers::MOST_FOR_ALL_PAIRS;
         let is_pinged =
             |&(peer, session): &(usize, &SessionId)| peer != machine && (is_small || probers.contains_key(session));
+        let unanswered = self.orders[machine].overdue.iter().copied().filter(|_| (world.testifies)(machine));
         let report = Report {
+            unanswered: unanswered.collect(),
             peers: Some(*digest),
             network_bytes: (world.bytes_per_second)(machine) / 5,
             stall: (world.stall)(machine),

@@ -82,7 +82,8 @@ impl Coordinator {
         tracing::debug!(target: "phases", epoch = epoch.0, decision_us, commit_us, total_us, "a checkpoint is over");
         push_bounded(&mut self.report.checkpoints, report, KEPT_CHECKPOINTS);
         (self.report.committed, self.report.problem) = (epoch, None);
-        (self.failures, run.committed_at) = (0, Some(now));
+        self.failures = 0;
+        self.timeliness.note_commit(now, self.freshness.lag(committed_at_ms).now, self.settings.interval);
 
         let at_work = machines(&run.members);
         tell_all(&mut self.effects, run, Order::Completed(run.generation, epoch));

@@ -16,6 +16,7 @@ mod suspects;
 mod switch;
 #[cfg(test)]
 mod tests;
+mod timeliness;
 
 use std::collections::{BTreeSet, VecDeque};
 use std::time::Duration;
@@ -34,6 +35,7 @@ pub(super) use self::savepoints::Wish;
 use self::stalls::{LOOK, Stalls};
 pub(super) use self::suspects::Slow;
 use self::switch::Switch;
+use self::timeliness::Timeliness;
 use super::brokers::Brokers;
 use super::busy::Busy;
 use super::freshness::Freshness;
@@ -70,6 +72,8 @@ pub(super) struct Coordinator {
     pub stalls: Stalls,
     blame: Blame,
     slow: Slow,
+    /// That of the running generation.
+    timeliness: Timeliness,
     /// What the wall clock read when the steady clock started, for reports.
     clock_start_ms: i64,
     report: JobReport,
@@ -192,6 +196,7 @@ impl Coordinator {
             stalls: Stalls::default(),
             blame: Blame::default(),
             slow: Slow::default(),
+            timeliness: Timeliness::new(now),
             clock_start_ms: wall_clock_ms - now.since_start().as_millis() as i64,
             report: JobReport::default(),
             freshness: Freshness::new(wall_clock_ms),
@@ -323,7 +328,7 @@ impl Coordinator {
                 }
                 let (epoch, workers) = (checkpoint.epoch.0, run.members.len());
                 tracing::info!(generation = generation.0, epoch, workers, "a generation starts from a checkpoint");
-                self.phase = Phase::Running(run);
+                (self.phase, self.timeliness) = (Phase::Running(run), Timeliness::new(now));
             }
             Phase::Running(run) => {
                 if run.is_completing() {

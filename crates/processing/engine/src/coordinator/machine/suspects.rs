@@ -4,17 +4,12 @@
 //! just after a commit, as a planned change, and only if lag is at risk. If that commit is overdue, the job recovers.
 
 use std::collections::BTreeSet;
-use std::time::Duration;
 
-use weir_catalog::health::longest_commit_gap;
 use weir_catalog::plan::Enact;
 use weir_runtime::{Moment, faults};
 
 use super::{Coordinator, Fault, Phase, Setback};
 use crate::coordinator::roster::Member;
-
-/// However long the interval is, lag is at risk if older input than this is left after a commit.
-const LONGEST_HARMLESS_LAG: Duration = Duration::from_secs(2);
 
 /// The machines that are only slow.
 #[derive(Debug, Default)]
@@ -43,15 +38,14 @@ impl Coordinator {
 
     fn commit_due(&self) -> Option<Moment> {
         let Phase::Running(run) = &self.phase else { return None };
-        Some(run.committed_at.filter(|_| run.failure.is_none())? + longest_commit_gap(self.settings.interval))
+        run.failure.is_none().then(|| self.timeliness.commit_due(self.settings.interval))
     }
 
     /// Begins a new generation if there are better workers for it. Just after a commit, it has least to do twice.
     pub(super) fn move_after_commit(&mut self, now: Moment) {
         let Phase::Running(run) = &self.phase else { return };
         let slow = self.needless_suspects().next().map(|member| member.node.machine.clone());
-        let harmless = (self.settings.interval / 2).min(LONGEST_HARMLESS_LAG);
-        let is_at_risk = self.freshness.lag(self.wall_clock_ms(now)).now > harmless;
+        let is_at_risk = self.timeliness.is_at_risk();
         if is_at_risk && self.slow.has_own {
             faults::reached("slow-coordinator-hands-over");
             self.enact_as(Enact { revision: self.revision, hands_over: true }, "its machine is slow");

@@ -25,8 +25,8 @@ fn suspects_are_left_at_once_and_for_as_long_as_their_verdicts_stand() {
 
 #[test]
 fn a_suspect_that_comes_and_goes_does_not_delay_the_next_generation() {
-    let mut job = Harness::running(3);
-    job.suspect(&[2]);
+    let mut job = Harness::running(4);
+    job.suspect(&[2, 3]);
     assert_eq!([job.recover(), job.wait(SETTLING / 2), job.leave(2), job.join(2)], [NOTHING; 4]);
     assert_eq!(job.after(SETTLING / 2), ["deploy 1 to 0 1"]);
 }
@@ -34,8 +34,19 @@ fn a_suspect_that_comes_and_goes_does_not_delay_the_next_generation() {
 #[test]
 fn a_new_coordinator_calls_its_workers_while_it_waits_for_more_verdicts() {
     let mut job = Harness::new(3);
-    assert_eq!([job.suspect(&[2]), job.recover(), job.wait(SETTLING / 2), job.join(0), job.join(1)], [NOTHING; 5]);
+    assert_eq!([job.suspect(&[2]), job.recover(), job.join(2), job.wait(SETTLING / 2)], [NOTHING; 4]);
+    assert_eq!([job.join(0), job.join(1)], [NOTHING; 2]);
     assert_eq!(job.after(SETTLING / 2), ["deploy 0 to 0 1"]);
+}
+
+#[test]
+fn no_more_verdicts_are_waited_for_after_those_of_silence() {
+    let mut job = Harness::new(3);
+    assert_eq!([job.suspect(&[2]), job.recover(), job.join(0)], [NOTHING; 3]);
+    assert_eq!(job.join(1), ["deploy 0 to 0 1"]);
+    let mut job = Harness::running(3);
+    assert_eq!([job.suspect(&[2]), job.leave(2), job.recover()].concat(), ["stop 0 1 2", "recover"]);
+    assert_eq!(job.after(50 * MILLISECOND), ["deploy 1 to 0 1"]);
 }
 
 #[test]
@@ -115,14 +126,17 @@ fn a_slow_machine_costs_a_recovery_if_no_commit_comes() {
     assert_eq!([job.find_slow(&[2], false), job.wait(INTERVAL)].concat(), ["inject 2 to 0 1 2"]);
     assert_eq!(job.after(3 * SECOND), ["stop 0 1 2", "recover"]);
     assert!(job.last_recovery().is_failure);
-    assert_eq!(Harness::restoring(3).find_slow(&[2], false), ["stop 0 1 2", "recover"]);
+
+    let mut job = Harness::restoring(3);
+    assert_eq!(job.find_slow(&[2], false), NOTHING);
+    assert_eq!(job.after(INTERVAL + 6 * SECOND), ["stop 0 1 2", "recover"], "a first commit is given longer");
 }
 
 #[test]
 fn a_slow_machine_keeps_no_other_from_returning() {
     let mut job = without_a_zone();
-    assert_eq!([job.find_slow(&[1], false), job.wait(RETURNING)], [NOTHING; 2]);
-    for _ in 0..RETURNING_SUSPECTS.as_secs() - RETURNING.as_secs() - 1 {
+    assert_eq!(job.find_slow(&[1], false), NOTHING);
+    for _ in 1..RETURNING_SUSPECTS.as_secs() {
         assert_eq!(commit_after(&mut job, SECOND).len(), 1);
     }
     assert_eq!(commit_after(&mut job, SECOND)[1..], ["stop 0 1", "recover"]);
