@@ -72,7 +72,7 @@ The computer had four times as many busy threads as cores, and both runs fell be
 | a second job, or a user with few rights | a dictionary has only the keys of one partition, and no client ever gets it |
 | a crash, or a command given twice | a part that no command names is dropped with its hold |
 
-Two thirds of the simulator's seeds code flushes of any size, in every story.
+Two thirds of the whole system's seeds code flushes of any size. Their keys never come again, so only the log's own stories use a dictionary, with crashes, pauses, retention and compaction.
 
 ## What is left
 

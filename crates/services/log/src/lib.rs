@@ -80,6 +80,7 @@ pub struct Settings {
     /// The size at which a flush starts at once.
     pub flush_bytes: usize,
     /// A piece of a flush is coded if it has so many bytes of columns. Fewer would gain little more than its head takes.
+    /// At 0, which is for tests, even those that grow are.
     pub least_coded_bytes: usize,
     /// From so many light producers on, their connections are read in rounds. From so many small ones on, none has a
     /// flush to itself.

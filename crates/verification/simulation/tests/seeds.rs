@@ -16,7 +16,7 @@ fn a_thousand_seeds_pass() {
     for case in [
         &of_copies[..],
         &of_upgrades,
-        &["log-trims", "log-decodes", "log-reads-runs", "checkpoints-overlap"],
+        &["log-trims", "log-decodes", "log-codes-flush", "log-reads-runs", "checkpoints-overlap"],
         &of_speed,
     ]
     .concat()

@@ -190,7 +190,8 @@ impl HeldKeys {
         let left_out = |it: &HeldKeys| it.keys.dictionary.key_bytes() + it.keys.dictionary.missed_bytes();
         let (before, mut dictionary) = (left_out(self), BTreeSet::new());
         let code = |plain: Bytes| {
-            let Some((piece, spans)) = is_worth_coding(&plain, least_bytes).then(|| self.code_piece(&plain)).flatten()
+            let Some((piece, spans)) =
+                is_worth_coding(&plain, least_bytes).then(|| self.code_piece(&plain, least_bytes == 0)).flatten()
             else {
                 return plain;
             };
@@ -202,7 +203,7 @@ impl HeldKeys {
     }
 
     /// Its note stays as it is, since the next leader reads that by itself. Also gives the parts that it needs.
-    fn code_piece(&mut self, plain: &Bytes) -> Option<(Bytes, Vec<Span>)> {
+    fn code_piece(&mut self, plain: &Bytes, may_grow: bool) -> Option<(Bytes, Vec<Span>)> {
         let batches = plain.slice(note::size_in(plain)..);
         let base_offset = Batch::all_in(batches.clone()).next()?.base_offset();
         let (body, needs_dictionary) = piece::encode(&batches, base_offset, &mut self.keys.dictionary).ok()?;
@@ -211,6 +212,7 @@ impl HeldKeys {
         let note = plain.slice(..plain.len() - batches.len());
         let head = Head { note, base_offset, decoded_bytes: plain.len(), parts: spans.to_vec() };
         let coded = head.with_body(&body);
-        (coded.len() < plain.len() && piece::comes_back(&coded, parts, plain)).then_some((coded, head.parts))
+        ((may_grow || coded.len() < plain.len()) && piece::comes_back(&coded, parts, plain))
+            .then_some((coded, head.parts))
     }
 }
