@@ -50,6 +50,7 @@ ones to quote.
 | [small-requests](small-requests.md) | the roofline of a small request, reading in rounds, and other cores |
 | [flushes](flushes.md) | what a flush costs, and when to make one |
 | [recoding](recoding.md) | a dictionary of keys for sealed log, and the codec's rivals |
+| [binary-records](binary-records.md) | Avro and Protocol Buffers as columns, with no schema |
 | [coded-flushes](coded-flushes.md) | coding with the dictionary before a flush leaves the broker, and when a second pass still pays |
 | [recoding-attacked](recoding-attacked.md) | a second reader's finds in recoding and the bucket |
 | [log-in-a-bucket](log-in-a-bucket.md) | an extent keeps its id when it moves; six guards |

@@ -5,13 +5,13 @@ use std::cell::OnceCell;
 use bytes::Bytes;
 use weir_packed::pack;
 
-use crate::cell::{Cell, FALSE, INTEGER, Kind, NULL, QUOTED, TRUE, Token, VERBATIM, is_number, range};
+use crate::cell::{Cell, FALSE, FIRST_BINARY, INTEGER, Kind, MOST_DIGITS, NULL, QUOTED, TRUE, Token, VERBATIM, range};
 use crate::column::Column;
 use crate::printer::{Pieces, Printed};
 use crate::template::Template;
 use crate::texts::Budget;
 use crate::wire::{put_count, take_byte, take_count, take_indexes, take_integers, take_sized};
-use crate::{FIRST_SLOT, FORMAT, MOST_BYTES, MOST_RECORDS, MOST_SHAPES, MOST_SLOTS, Malformed, require};
+use crate::{BINARY_FORMAT, FIRST_SLOT, FORMAT, MOST_BYTES, MOST_RECORDS, MOST_SHAPES, MOST_SLOTS, Malformed, require};
 
 /// The records that a [`Splitter`](crate::Splitter) packed.
 ///
@@ -84,6 +84,11 @@ impl Block {
         Ok(take_sizes(&mut bytes)?.1)
     }
 
+    /// Whether `bytes` have binary fields, which no release before 0.4.0 can read.
+    pub fn has_binary_fields(bytes: &[u8]) -> bool {
+        bytes.first() == Some(&BINARY_FORMAT)
+    }
+
     /// The size of all its keys, values and headers.
     pub fn content_bytes(&self) -> usize {
         self.content_bytes
@@ -127,7 +132,7 @@ pub(crate) fn write_head(
 }
 
 fn take_sizes(input: &mut &[u8]) -> Result<(usize, usize), Malformed> {
-    require(take_byte(input)? == FORMAT)?;
+    require(matches!(take_byte(input)?, FORMAT | BINARY_FORMAT))?;
     Ok((take_count(input, MOST_RECORDS)?, take_count(input, MOST_BYTES)?))
 }
 
@@ -175,7 +180,7 @@ impl<'a> Row<'a> {
         self.shape_number as usize
     }
 
-    /// What it has in a slot of its template.
+    /// What it has in a slot of its template, unless that is a binary number.
     #[inline(always)]
     pub fn token(&self, slot: usize) -> Result<Token<'a>, Malformed> {
         let (Cell { kind, content }, buffer) = self.cell(FIRST_SLOT.wrapping_add(slot))?;
@@ -185,7 +190,7 @@ impl<'a> Row<'a> {
             VERBATIM => Token::Verbatim(&buffer[range(content)]),
             NULL => Token::Null,
             FALSE | TRUE => Token::Bool(kind == TRUE),
-            scale if is_number(scale) => Token::Decimal { digits: content, scale },
+            scale @ ..=MOST_DIGITS => Token::Decimal { digits: content, scale },
             _ => return Err(Malformed),
         })
     }
@@ -200,7 +205,7 @@ impl<'a> Row<'a> {
     /// Whether the token in `slot` is sure not to be [verbatim](Token::Verbatim). This unpacks nothing.
     #[inline(always)]
     pub fn is_regular(&self, slot: usize) -> bool {
-        self.shape.kind_of(FIRST_SLOT + slot).is_some_and(|kind| kind != VERBATIM)
+        self.shape.kind_of(FIRST_SLOT + slot).is_some_and(|kind| kind != VERBATIM && kind < FIRST_BINARY)
     }
 
     /// Its text. The first call prints all records of its shape.

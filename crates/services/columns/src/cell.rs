@@ -35,7 +35,24 @@ pub(crate) const TRUE: Kind = 23;
 pub(crate) const ABSENT: Kind = 24;
 /// A key that is the same as one of its value's tokens, without the quotes.
 pub(crate) const REPEATED: Kind = 25;
-pub(crate) const KINDS: usize = 26;
+/// The kinds from here on need [the second format](crate::BINARY_FORMAT).
+pub(crate) const FIRST_BINARY: Kind = 26;
+/// Keys that are a binary field of their value: a number as text or as eight bytes, or a string without its size.
+pub(crate) const IN_DECIMAL: Kind = 26;
+pub(crate) const BIG_ENDIAN: Kind = 27;
+pub(crate) const CONTENT: Kind = 28;
+/// A key that is its own text, and then that field as it stands.
+pub(crate) const AFTER_PREFIX: Kind = 29;
+/// Numbers, as the [fields](crate::binary::field::Field) of these names have them.
+pub(crate) const VARINT: Kind = 30;
+pub(crate) const ZIGZAG: Kind = 31;
+pub(crate) const FIXED_4: Kind = 32;
+pub(crate) const FIXED_8: Kind = 33;
+/// Floating-point numbers, as their decimal digits. Each has a kind for each count of digits after the point.
+pub(crate) const FLOAT: Kind = 34;
+pub(crate) const DOUBLE: Kind = FLOAT + SCALES;
+pub(crate) const SCALES: Kind = 10;
+pub(crate) const KINDS: usize = (DOUBLE + SCALES) as usize;
 
 #[derive(Clone, Copy, Default, PartialEq, Eq)]
 pub(crate) struct Cell {
@@ -58,12 +75,12 @@ impl Cell {
 
 #[inline(always)]
 pub(crate) fn is_number(kind: Kind) -> bool {
-    kind <= MOST_DIGITS
+    kind <= MOST_DIGITS || (VARINT..KINDS as Kind).contains(&kind)
 }
 
 #[inline(always)]
 pub(crate) fn is_text(kind: Kind) -> bool {
-    kind == QUOTED || kind == VERBATIM
+    kind == QUOTED || kind == VERBATIM || kind == AFTER_PREFIX
 }
 
 /// Where a text lies in a buffer, in the room of a number.

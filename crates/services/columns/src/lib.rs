@@ -2,8 +2,9 @@
 //!
 //! A value such as `{"meter":17,"site":"north"}` is cut into *tokens*, `17` and `"north"`, and the text around them,
 //! which is its *template*. Records with the same template have the same *shape*, and each of its *slots* is a column.
-//! So are the key and the headers. A value that cannot be cut is one token. A [`Splitter`] packs up to a few thousand
-//! records into a [`Block`], whose rows can be [printed](Printer) as they were sent, or read [token by token](Row::token).
+//! So are the key and the headers. The tokens of a [binary](Splitter::cut_binary) value are its fields, and a value that
+//! cannot be cut is one token. A [`Splitter`] packs up to a few thousand records into a [`Block`], whose rows can be
+//! [printed](Printer) as they were sent, or read [token by token](Row::token).
 //!
 //! ```
 //! use weir_columns::{Block, Parts, Printer, Splitter, Token};
@@ -24,7 +25,7 @@
 //! Counts and sizes are varints, and `integers` is a list as [`weir_packed::pack`] writes it.
 //!
 //! ```text
-//! block:    format (1) | records | content's size | timestamps: integers | shapes | each record's shape: integers | shape...
+//! block:    format (1 or 2) | records | content's size | timestamps: integers | shapes | each record's shape: integers | shape...
 //! shape:    slots | the slot that keys repeat, plus one | (size | text) for each literal | column of keys, of headers, of each slot
 //! column:   size | the kind of all cells, or 255 and then each one's: integers | the numbers: integers | the texts
 //! texts:    method (1) | what that method writes
@@ -33,6 +34,7 @@
 //! Each column states its size and depends on no other. So a reader skips those that it does not need. Blocks that
 //! are kept for long are [`recoded`] together.
 
+mod binary;
 mod block;
 mod cell;
 mod column;
@@ -59,7 +61,9 @@ pub const MOST_BYTES: usize = 512 << 10;
 /// Those of one record have at most so many.
 pub const LARGEST_RECORD: usize = 64 << 10;
 
+/// A block has the second format only if it needs one of the kinds of cells that came with binary fields.
 const FORMAT: u8 = 1;
+const BINARY_FORMAT: u8 = 2;
 const MOST_SHAPES: usize = 64;
 const MOST_SLOTS: usize = 256;
 /// Buffers have so many bytes to spare, so that short texts can be read and copied at a fixed size.

@@ -2,7 +2,11 @@
 //!
 //! A shape's tokens are printed a column at a time, into one buffer. A row is then a list of pieces of that.
 
-use crate::cell::{ABSENT, Cell, FALSE, NULL, QUOTED, REPEATED, TRUE, VERBATIM, is_number, range};
+use crate::binary::field;
+use crate::cell::{
+    ABSENT, Cell, FALSE, INTEGER, MOST_DIGITS, NULL, QUOTED, REPEATED, TRUE, VERBATIM, is_number, range,
+};
+use crate::cell::{AFTER_PREFIX, BIG_ENDIAN, CONTENT, IN_DECIMAL};
 use crate::column::Column;
 use crate::texts::Budget;
 use crate::{Block, FIRST_SLOT, HEADERS, KEYS, LARGEST_RECORD, Malformed, Parts, Row, SLACK, Shape, digits, require};
@@ -161,7 +165,7 @@ impl Printed {
             let (column, pieces) =
                 (shape.column(number, block)?, cells.chunks_exact_mut(width).map(|row| &mut row[number]));
             match shape.kind_of(number) {
-                Some(ABSENT | REPEATED) => {}
+                Some(ABSENT | REPEATED | IN_DECIMAL) => {}
                 kind if kind == Some(VERBATIM) || is_quoted(number) => adopt_texts(column, pieces, &mut buffer),
                 _ => print_cells(column, pieces, &mut buffer, &block.printing)?,
             }
@@ -169,10 +173,15 @@ impl Printed {
         if let Some(number) = shape.key_slot.map(|slot| FIRST_SLOT + slot) {
             let (keys, tokens, has_quotes) =
                 (shape.column(KEYS, block)?, shape.column(number, block)?, !is_quoted(number));
-            for (place, row) in cells.chunks_exact_mut(width).enumerate().filter(|it| keys.cell(it.0).kind == REPEATED)
-            {
-                let quotes = u32::from(has_quotes && tokens.cell(place).kind == QUOTED);
-                row[KEYS] = Piece { start: row[number].start + quotes, size: row[number].size - 2 * quotes };
+            for (place, row) in cells.chunks_exact_mut(width).enumerate() {
+                let (key, token) = (keys.cell(place), tokens.cell(place));
+                if key.kind == REPEATED {
+                    let quotes = u32::from(has_quotes && token.kind == QUOTED);
+                    row[KEYS] = Piece { start: row[number].start + quotes, size: row[number].size - 2 * quotes };
+                } else if (IN_DECIMAL..=AFTER_PREFIX).contains(&key.kind) {
+                    row[KEYS] = append_key(key, keys, (token, row[number]), &mut buffer)?;
+                    block.printing.spend(row[KEYS].size())?;
+                }
             }
         }
         buffer.extend([0; SLACK]);
@@ -215,10 +224,9 @@ fn print_cells<'a>(
     for (place, piece) in pieces.enumerate() {
         let cell = column.cell(place);
         if cell != last.0 {
-            last = (
-                cell,
-                if is_number(cell.kind) { append_number(cell, buffer) } else { append_other(cell, column, buffer) },
-            );
+            last.0 = cell;
+            last.1 =
+                if cell.kind <= MOST_DIGITS { append_number(cell, buffer) } else { append_other(cell, column, buffer) };
             budget.spend(last.1.size())?;
         }
         *piece = last.1;
@@ -242,6 +250,33 @@ fn append_other(cell: Cell, column: &Column, buffer: &mut Vec<u8>) -> Piece {
         NULL => append(buffer, &[b"null"]),
         FALSE => append(buffer, &[b"false"]),
         TRUE => append(buffer, &[b"true"]),
+        kind if is_number(kind) => {
+            let (bytes, size) = field::print(cell);
+            append(buffer, &[&bytes[..size]])
+        }
         _ => Piece::NONE,
     }
+}
+
+/// For a `key` of the column `keys` that is made of a binary field, which has been printed.
+fn append_key(
+    key: Cell,
+    keys: &Column,
+    (cell, field): (Cell, Piece),
+    buffer: &mut Vec<u8>,
+) -> Result<Piece, Malformed> {
+    let bytes = field.start as usize..field.start as usize + field.size();
+    Ok(match key.kind {
+        IN_DECIMAL => {
+            require(cell.content != i64::MIN)?;
+            append_number(Cell { kind: INTEGER, ..cell }, buffer)
+        }
+        BIG_ENDIAN => append(buffer, &[&cell.content.to_be_bytes()]),
+        CONTENT => field.after(field::varint(&buffer[bytes]).ok_or(Malformed)?.1),
+        _ => {
+            let prefix = append(buffer, &[&keys.buffer[range(key.content)]]);
+            buffer.extend_from_within(bytes);
+            Piece { size: prefix.size + field.size, ..prefix }
+        }
+    })
 }

@@ -4,13 +4,16 @@ use std::ops::Range;
 
 use weir_runtime::faults::planted;
 
+use crate::binary::Cut;
 use crate::block::write_head;
-use crate::cell::{ABSENT, Cell, INTEGER, QUOTED, REPEATED, VERBATIM, is_text, range};
+use crate::cell::{ABSENT, Cell, FIRST_BINARY, INTEGER, QUOTED, REPEATED, VERBATIM, is_text, range};
 use crate::column::ColumnWriter;
 use crate::lexer::Text;
 use crate::patterns::{Fingerprint, Pattern, Patterns};
 use crate::template::Template;
-use crate::{FIRST_SLOT, HEADERS, KEYS, LARGEST_RECORD, MOST_BYTES, MOST_RECORDS, MOST_SHAPES, Parts, SLACK};
+use crate::{
+    BINARY_FORMAT, FIRST_SLOT, HEADERS, KEYS, LARGEST_RECORD, MOST_BYTES, MOST_RECORDS, MOST_SHAPES, Parts, SLACK,
+};
 
 /// So many records are best taken through one stage of the work, before any goes through the next.
 ///
@@ -36,6 +39,9 @@ const STRANGE_BYTE_WORK: usize = 4;
 /// It keeps its buffers from one block to the next. What it writes depends on nothing but the block's records.
 #[derive(Default)]
 pub struct Splitter {
+    cuts_binary: bool,
+    /// Whether the block's values that are no text have fields, once enough of them have been seen to tell.
+    has_fields: Option<bool>,
     timestamps: Vec<i64>,
     shape_numbers: Vec<i64>,
     /// The first `shape_count` are this block's.
@@ -59,12 +65,12 @@ pub struct Splitter {
 
 /// The records of one shape.
 #[derive(Default)]
-struct Rows {
-    template: Template,
+pub(crate) struct Rows {
+    pub template: Template,
     /// The slot whose token the first record's key repeats.
-    key_slot: Option<usize>,
+    pub key_slot: Option<usize>,
     /// Row by row.
-    cells: Vec<Cell>,
+    pub cells: Vec<Cell>,
 }
 
 /// The bytes to which cells refer.
@@ -75,6 +81,11 @@ struct Texts {
 }
 
 impl Splitter {
+    /// Says whether it is to cut binary values into their fields. That needs cluster version 3, so at first it does not.
+    pub fn cut_binary(&mut self, may: bool) {
+        self.cuts_binary = may;
+    }
+
     /// Adds a record. Panics if the block would pass one of the limits: [`MOST_RECORDS`], [`MOST_BYTES`] or [`LARGEST_RECORD`].
     #[inline]
     pub fn push(&mut self, timestamp: i64, parts: Parts<'_>) {
@@ -137,15 +148,46 @@ impl Splitter {
 
     /// Appends the block to `output`, and [starts afresh](Self::clear).
     pub fn finish(&mut self, output: &mut Vec<u8>) -> usize {
-        write_head(&self.timestamps, self.content_bytes, self.shape_count, &self.shape_numbers, output);
-        for rows in &self.shapes[..self.shape_count] {
-            rows.template.write(rows.key_slot, output);
-            for column in 0..rows.width() {
-                let cells = rows.cells.chunks_exact(rows.width()).map(|row| row[column]);
-                self.work += COLUMN_WORK + self.writer.write(cells, &self.texts.buffer, output);
+        let (start, cut) = (output.len(), self.cut_whole_values().filter(|(_, cut)| cut.covers(2)));
+        let Splitter { timestamps, content_bytes, shapes, shape_count, shape_numbers, texts, writer, work, .. } = self;
+        let mut write = |shapes: &[&Rows], numbers: &[i64], output: &mut Vec<u8>| {
+            write_head(timestamps, *content_bytes, shapes.len(), numbers, output);
+            shapes.iter().for_each(|rows| *work += rows.write(writer, &texts.buffer, output));
+        };
+        let mut shapes = Vec::from_iter(&shapes[..*shape_count]);
+        if cut.as_ref().is_none_or(|(_, cut)| !cut.is_sure()) {
+            write(&shapes, shape_numbers, output);
+        }
+        if let Some((bare, cut)) = cut {
+            let (middle, rest) = (output.len(), shapes[bare].without(&cut));
+            // The last of the new shapes takes the place of one that has no record left.
+            let mut numbers = Vec::from_iter(shapes.len()..shapes.len() + cut.shapes.len());
+            shapes[bare] = &rest;
+            shapes.extend(&cut.shapes);
+            if rest.cells.is_empty() {
+                shapes.swap_remove(bare);
+                numbers[cut.shapes.len() - 1] = bare;
             }
+            for (number, place) in shape_numbers.iter_mut().filter(|it| **it == bare as i64).zip(&cut.places) {
+                *number = place.map_or(bare, |place| numbers[place]) as i64;
+            }
+            write(&shapes, shape_numbers, output);
+            if cut.shapes.iter().flat_map(|rows| &rows.cells).any(|cell| cell.kind >= FIRST_BINARY) {
+                output[middle] = BINARY_FORMAT;
+            }
+            let is_better = middle == start || output.len() - middle < middle - start;
+            output.drain(if is_better { start..middle } else { middle..output.len() });
         }
         self.clear()
+    }
+
+    /// The number of the shape whose values are one token, and the fields of those.
+    fn cut_whole_values(&mut self) -> Option<(usize, Cut)> {
+        let shapes = &self.shapes[..self.shape_count];
+        let bare = shapes.iter().position(|rows| rows.template.is_bare()).filter(|_| self.cuts_binary)?;
+        let cut = Cut::of(&shapes[bare].cells, &self.texts.buffer, MOST_SHAPES - shapes.len(), self.spare_columns());
+        self.work += cut.work;
+        Some((bare, cut))
     }
 
     /// Forgets the records so far. Gives the work that they took, in units of about a nanosecond.
@@ -159,7 +201,7 @@ impl Splitter {
         // Or each of them would keep room for the largest block that it ever had.
         self.shapes.truncate(3);
         (self.shape_count, self.latest, self.texts.used, self.content_bytes, self.misfits) = (0, None, 0, 0, 0);
-        self.last_whole = 0..0;
+        (self.last_whole, self.has_fields) = (0..0, None);
         std::mem::take(&mut self.work) + CELL_WORK * cells
     }
 
@@ -235,7 +277,7 @@ impl Splitter {
             None if self.shape_count + 1 >= MOST_SHAPES => {
                 return self.add_uncut(Cell::text(VERBATIM, value), key, headers);
             }
-            None if !self.can_afford(self.stranger.width()) => {
+            None if self.stranger.width() > self.spare_columns() => {
                 return self.add_whole(Cell::text(VERBATIM, value), key, headers);
             }
             None => {
@@ -249,18 +291,22 @@ impl Splitter {
         (number, fit.expect("a value fits its own template"))
     }
 
-    /// Whether the records so far pay for so many more columns. Each takes a fraction of a microsecond, however short it is.
-    fn can_afford(&self, columns: usize) -> bool {
-        let columns = columns + self.shapes[..self.shape_count].iter().map(Rows::width).sum::<usize>();
-        columns <= FREE_COLUMNS + self.content_bytes / BYTES_FOR_A_COLUMN
+    /// For how many more columns the records so far pay. Each takes a fraction of a microsecond, however short it is.
+    fn spare_columns(&self) -> usize {
+        let columns = self.shapes[..self.shape_count].iter().map(Rows::width).sum();
+        (FREE_COLUMNS + self.content_bytes / BYTES_FOR_A_COLUMN).saturating_sub(columns)
     }
 
-    /// Adds a record whose value cannot be cut. It is a misfit, unless it is like the last such.
+    /// Adds a record whose value is no text. It is a misfit, unless it is like the last such, or those have fields.
     fn add_uncut(&mut self, value: Cell, key: Option<&[u8]>, headers: Cell) -> (usize, Fit) {
-        if is_text(value.kind) {
+        if is_text(value.kind) && self.has_fields != Some(true) {
             let last = std::mem::replace(&mut self.last_whole, range(value.content));
             let [last, own] = [last, range(value.content)].map(|range| &self.texts.buffer[range]);
             self.misfits += usize::from(self.is_futile() || !crate::texts::are_alike(last, own));
+            if self.is_futile() && self.has_fields.is_none() {
+                self.has_fields = Some(self.cut_whole_values().is_some_and(|(_, cut)| cut.covers(2)));
+                self.misfits *= usize::from(self.has_fields != Some(true));
+            }
         }
         self.add_whole(value, key, headers)
     }
@@ -318,6 +364,21 @@ impl Rows {
     #[inline(always)]
     fn width(&self) -> usize {
         FIRST_SLOT + self.template.slots()
+    }
+
+    /// Appends the shape and its columns, and gives the work that those took.
+    fn write(&self, writer: &mut ColumnWriter, buffer: &[u8], output: &mut Vec<u8>) -> usize {
+        self.template.write(self.key_slot, output);
+        let cells = |column: usize| self.cells.chunks_exact(self.width()).map(move |row| row[column]);
+        (0..self.width()).map(|column| COLUMN_WORK + writer.write(cells(column), buffer, output)).sum()
+    }
+
+    /// Those of its whole values that `cut` has left so.
+    fn without(&self, cut: &Cut) -> Rows {
+        let left = self.cells.chunks_exact(self.width()).zip(&cut.places).filter(|(_, place)| place.is_none());
+        let mut rest = Rows { cells: left.flat_map(|(row, _)| row).copied().collect(), ..Rows::default() };
+        rest.template.make_bare();
+        rest
     }
 
     /// Adds a row, if the value that starts at `start` has this template.

@@ -56,6 +56,12 @@ impl Template {
         Some(())
     }
 
+    pub fn of<'a>(literals: impl Iterator<Item = &'a [u8]>) -> Template {
+        let mut template = Template::default();
+        literals.for_each(|literal| template.add(literal));
+        template
+    }
+
     /// Becomes the template that is one slot and nothing else.
     pub fn make_bare(&mut self) {
         self.clear();

@@ -5,6 +5,8 @@
 #[path = "columns/checks.rs"]
 #[expect(dead_code)]
 mod checks;
+#[path = "columns/encodings.rs"]
+mod encodings;
 #[path = "columns/recoded.rs"]
 mod recoded;
 #[path = "columns/records.rs"]
@@ -12,10 +14,11 @@ mod records;
 
 use std::time::Duration;
 
-use weir_columns::{LARGEST_RECORD, MOST_RECORDS, Splitter};
+use weir_columns::{LARGEST_RECORD, MOST_RECORDS};
 use weir_fuzz::{Limit, Target};
 
 use crate::checks::{Sent, check, pack, read_all};
+use crate::encodings::cutting;
 
 const BETWEEN_RECORDS: u8 = 0x1e;
 /// A record is its value, and then perhaps its key and its headers.
@@ -26,7 +29,7 @@ const LIMIT: Limit = Limit { memory_bytes: 16 << 20, memory_per_byte: 1024, ..Li
 const RECODED_LIMIT: Limit = Limit { memory_bytes: 512 << 20, cpu: Duration::from_secs(2), ..LIMIT };
 
 fn seeds() -> impl Iterator<Item = Vec<Sent>> {
-    (0..200).map(records::of_seed).filter(|records| records.len() <= 30)
+    (0..200).flat_map(|seed| [records::of_seed(seed), encodings::of_seed(seed)]).filter(|records| records.len() <= 30)
 }
 
 fn joined_seeds() -> impl Iterator<Item = Vec<u8>> {
@@ -48,12 +51,12 @@ fn records_in(input: &[u8]) -> Vec<Sent> {
 #[test]
 fn records() {
     let target = Target::new("columns-records").limit(LIMIT).seeds(joined_seeds());
-    target.run(|input| _ = check(&mut Splitter::default(), &records_in(input)));
+    target.run(|input| _ = check(&mut cutting(), &records_in(input)));
 }
 
 #[test]
 fn blocks() {
-    let seeds = seeds().map(|records| pack(&mut Splitter::default(), &records).to_vec());
+    let seeds = seeds().map(|records| pack(&mut cutting(), &records).to_vec());
     Target::new("columns-block").limit(LIMIT).seeds(seeds).run(|input| _ = read_all(input.to_vec().into()));
 }
 
@@ -64,7 +67,7 @@ fn recoding() {
         let (records, mut parts) = (records_in(&input[..input.len().min(2_000)]), Vec::new());
         let again = input.iter().take(400).map(|&byte| records[usize::from(byte) % records.len()].clone());
         for records in Vec::from_iter(again).chunks(300) {
-            let blocks = Vec::from_iter(records.chunks(70).map(|some| pack(&mut Splitter::default(), some)));
+            let blocks = Vec::from_iter(records.chunks(70).map(|some| pack(&mut cutting(), some)));
             recoded::check(&blocks, &mut parts, 16 * (input.len() % 16));
         }
         let numbers = input.windows(2).map(|pair| i64::from(pair[0].cast_signed()).rotate_left(pair[1].into()));
@@ -76,7 +79,7 @@ fn recoding() {
 fn recoded_blocks() {
     let mut parts = Vec::new();
     let seeds = Vec::from_iter(seeds().take(16).flat_map(|records| {
-        <[_; 2]>::from(recoded::check(&vec![pack(&mut Splitter::default(), &records); 12], &mut parts, 1 << 20))
+        <[_; 2]>::from(recoded::check(&vec![pack(&mut cutting(), &records); 12], &mut parts, 1 << 20))
     }));
     Target::new("columns-recoded").limit(RECODED_LIMIT).seeds(seeds).run(move |input| {
         _ = (recoded::decode(input, &parts, 12), weir_columns::recoded::Part::read(input));

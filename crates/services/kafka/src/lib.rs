@@ -25,6 +25,7 @@ pub use acquaintance::KnownBrokers;
 pub use batch::{
     Batch, BatchBuilder, BatchError, BatchReader, COLUMNS_TAG, Coder, Compression, Content, Envelope, HEADER_BYTES,
     MOST_FOOTPRINT, Progress, Record, Records, Restorer, Salvager, Sequence, Sieve, Storable, UNREADABLE, Validation,
+    WITH_BINARY_FIELDS,
 };
 pub use client::{Client, Metadata, TopicId};
 pub use connection::{Connection, Versioned};

@@ -127,7 +127,10 @@ impl Broker {
 
     /// The spare reader, or a new one.
     pub fn take_reader(&self) -> Box<BatchReader> {
-        self.spare_reader.take().unwrap_or_else(|| Box::new(BatchReader::with_limit(self.settings.max_batch_bytes)))
+        let new = || Box::new(BatchReader::with_limit(self.settings.max_batch_bytes));
+        let mut reader = self.spare_reader.take().unwrap_or_else(new);
+        reader.validate_for(self.meta.version());
+        reader
     }
 
     /// Whether the client of `guest` is in this broker's zone.

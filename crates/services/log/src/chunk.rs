@@ -7,7 +7,7 @@ use std::ops::Range;
 use bytes::Bytes;
 use weir_catalog::log::{Coding, Page, PartitionId, StagedPage, StagedPiece, StagedRange};
 use weir_kafka::Coder;
-use weir_runtime::{Host, faults::reached};
+use weir_runtime::{Host, faults::reached, version::ClusterVersion};
 
 use crate::allowance::SLICE_WORK;
 use crate::history::encode_page;
@@ -47,9 +47,9 @@ pub(crate) struct Finished {
 }
 
 impl Chunk {
-    pub fn with_room_for<'a>(batches: impl Iterator<Item = &'a ValidBatch>) -> Chunk {
+    pub fn with_room_for<'a>(batches: impl Iterator<Item = &'a ValidBatch>, version: ClusterVersion) -> Chunk {
         let bytes = batches.map(|batch| batch.storable.size() + note::USUAL_BYTES).sum();
-        Chunk { bytes: Vec::with_capacity(bytes), ..Chunk::default() }
+        Chunk { bytes: Vec::with_capacity(bytes), coder: Coder::at(version), ..Chunk::default() }
     }
 
     /// Adds `batches`, which are to follow each other in `partition` from `base_offset`, and are appended at `now_ms`.
@@ -110,7 +110,7 @@ impl Chunk {
         for (range, Coded { pieces, dictionary, unlearned_bytes }) in ranges.iter_mut().zip(coded) {
             let decoded_bytes = Vec::from_iter(range.pieces.iter().map(|piece| piece.bytes));
             range.pieces.iter_mut().zip(&pieces).for_each(|(piece, bytes)| piece.bytes = bytes.len() as u32);
-            if range.pieces.iter().map(|piece| &piece.bytes).ne(&decoded_bytes) {
+            if range.pieces.iter().map(|piece| &piece.bytes).ne(&decoded_bytes) || !dictionary.is_empty() {
                 reached(if dictionary.is_empty() { "log-codes-flush" } else { "log-codes-flush-with-dictionary" });
                 range.coding = Some(Coding { decoded_bytes, dictionary });
             }

@@ -53,15 +53,16 @@ impl From<Validation> for Checked {
 ///
 /// It gives none at all if the broker has time itself, or no core is idle. So no user waits here for another.
 pub(crate) async fn check(
-    Broker { host, cores, settings, .. }: &Broker,
+    Broker { host, meta, cores, settings, .. }: &Broker,
     batches: impl Iterator<Item = Option<(Batch, usize)>>,
 ) -> Vec<Option<Checked>> {
     let is_wanted = cores.time.is_spent(host.now());
     let Some(Ok(core)) = is_wanted.then(|| cores.idle.clone().try_acquire_owned()) else { return Vec::new() };
     reached("log-uses-another-core");
-    let (batches, limit) = (Vec::from_iter(batches), settings.max_batch_bytes);
+    let (batches, limit, version) = (Vec::from_iter(batches), settings.max_batch_bytes, meta.version());
     let work = move || {
         let (_core, mut reader, mut work_left) = (core, BatchReader::with_limit(limit), MOST_WORK);
+        reader.validate_for(version);
         Vec::from_iter(batches.into_iter().map(|batch| check_if_ordinary(&mut reader, batch?, &mut work_left)))
     };
     host.compute(work).await

@@ -206,7 +206,7 @@ async fn flush(
 
 async fn assemble(broker: &Broker, decisions: &[Decision], now_ms: i64) -> Chunk {
     let all = decisions.iter().flat_map(|decision| &decision.batches);
-    let mut chunk = Chunk::with_room_for(all.map(|(pending, _)| &pending.batch));
+    let mut chunk = Chunk::with_room_for(all.map(|(pending, _)| &pending.batch), broker.meta.version());
     for Decision { partition, draft, batches } in decisions {
         let new =
             batches.iter().filter(|(_, fate)| matches!(fate, Fate::Appended(_))).map(|(pending, _)| &pending.batch);

@@ -9,7 +9,7 @@ use super::dictionary::{Dictionary, KeyList, Part, Texts};
 use super::lists::{Lists, Queue, put_bytes, put_numbers};
 use super::{MOST_CONTENT_BYTES, ids};
 use crate::Malformed;
-use crate::cell::{Kind, Span, is_number, is_text};
+use crate::cell::{FIRST_BINARY, Kind, Span, is_number, is_text};
 use crate::column::MIXED;
 use crate::texts::{Budget, TextWriter};
 use crate::wire::take_byte;
@@ -112,10 +112,12 @@ impl Repacker {
         Ok(Repacker { kinds, numbers: numbers.into(), texts })
     }
 
-    pub fn pack(&mut self, records: usize, writer: &mut TextWriter, output: &mut Vec<u8>) -> Result<(), Malformed> {
+    /// Says whether any cell has a binary kind.
+    pub fn pack(&mut self, records: usize, writer: &mut TextWriter, output: &mut Vec<u8>) -> Result<bool, Malformed> {
         let kind = self.kinds.pop()? as Kind;
         let mixed = self.kinds.take(if kind == MIXED { records } else { 0 })?;
         let [numbers, texts] = count_cells(kind, mixed, records);
+        let is_binary = kind != MIXED && kind >= FIRST_BINARY || mixed.iter().any(|&it| it >= FIRST_BINARY.into());
         if numbers == records && planted("columns-pack-otherwise") {
             output.push(MIXED);
             pack(&Vec::from_iter((0..records).map(|place| mixed.get(place).copied().unwrap_or(kind.into()))), output);
@@ -129,6 +131,6 @@ impl Repacker {
             StoredTexts::Packed { sizes, bytes } => output.extend_from_slice(bytes.take(sizes.pop()? as usize)?),
             StoredTexts::Unpacked { spans, buffer } => _ = writer.write(buffer, spans.take(texts)?, output),
         }
-        Ok(())
+        Ok(is_binary)
     }
 }

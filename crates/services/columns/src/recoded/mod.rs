@@ -45,7 +45,7 @@ use self::long_column::{LongColumn, Repacker};
 use crate::block::write_head;
 use crate::texts::TextWriter;
 use crate::wire::{put_sized, take_count};
-use crate::{Block, FIRST_SLOT, KEYS, MOST_RECORDS, MOST_SHAPES, MOST_SLOTS, Malformed, require};
+use crate::{BINARY_FORMAT, Block, FIRST_SLOT, KEYS, MOST_RECORDS, MOST_SHAPES, MOST_SLOTS, Malformed, require};
 
 /// What a [`Recoder`] writes has at most so many numbers in its lists.
 pub const MOST_NUMBERS: usize = 4 * MOST_CELLS;
@@ -196,7 +196,9 @@ impl Decoder {
             output.extend_from_slice(template);
             for column in columns {
                 self.column.clear();
-                column.pack(count, &mut self.writer, &mut self.column)?;
+                if column.pack(count, &mut self.writer, &mut self.column)? {
+                    output[start] = BINARY_FORMAT;
+                }
                 put_sized(&self.column, output);
             }
             require(output.len() - start <= MOST_CONTENT_BYTES)?;

@@ -1,6 +1,8 @@
 //! Records come back from columns as they were sent, and get the same verdicts there as from their bytes.
 
+mod binary;
 mod checks;
+mod encodings;
 mod format;
 mod recoded;
 mod recoding;
@@ -31,8 +33,7 @@ fn any_records_come_back_with_the_same_bytes_and_verdicts() {
     check_seeds();
 }
 
-#[test]
-fn those_checks_catch_planted_bugs() {
+fn plant(bug: &'static str) {
     struct Planted(&'static str);
     impl Observer for Planted {
         fn is_planted(&self, name: &'static str) -> bool {
@@ -41,6 +42,11 @@ fn those_checks_catch_planted_bugs() {
         fn reached(&self, _: &'static str) {}
         fn crash_point(&self, _: &'static str) {}
     }
+    observe(Some(Rc::new(Planted(bug))));
+}
+
+#[test]
+fn those_checks_catch_planted_bugs() {
     for (bug, symptom) in [
         ("columns-drop-sign-of-zero", "other bytes"),
         ("columns-trust-keys", "other bytes"),
@@ -48,13 +54,13 @@ fn those_checks_catch_planted_bugs() {
         ("columns-trust-ignored-tokens", "another verdict"),
         ("columns-let-errors-be-swallowed", "another verdict"),
     ] {
-        observe(Some(Rc::new(Planted(bug))));
+        plant(bug);
         let failure = catch_unwind(check_seeds).expect_err(bug);
         assert!(failure.downcast_ref::<String>().is_some_and(|it| it.contains(symptom)), "{bug}");
     }
-    observe(Some(Rc::new(Planted("columns-drop-leading-zero"))));
+    plant("columns-drop-leading-zero");
     catch_unwind(every_small_edit_comes_back_of_integers_whose_pattern_is_known).expect_err("no pattern was used");
-    observe(Some(Rc::new(Planted("columns-keep-patterns"))));
+    plant("columns-keep-patterns");
     catch_unwind(a_pattern_lasts_only_as_long_as_its_template).expect_err("no pattern outlasted its block");
 }
 

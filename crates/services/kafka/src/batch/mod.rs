@@ -23,7 +23,7 @@ mod varint;
 use bytes::Bytes;
 
 pub use builder::BatchBuilder;
-pub use columns::{COLUMNS_TAG, Restorer};
+pub use columns::{COLUMNS_TAG, Restorer, WITH_BINARY_FIELDS};
 pub use compression::Compression;
 pub use content::Content;
 pub(crate) use old_formats::OldMessage;

@@ -8,6 +8,7 @@
 mod tests;
 
 use weir_columns::{LARGEST_RECORD, Parts, Splitter};
+use weir_runtime::version::ClusterVersion;
 
 use super::records::{Cursor, NO_HEADERS};
 use super::{Batch, Compression, Envelope, HEADER_BYTES, Record, Sequence};
@@ -76,6 +77,18 @@ pub struct Coder {
 }
 
 impl Coder {
+    /// One for a cluster at `version`. From the third on, it cuts binary values into their fields.
+    pub fn at(version: ClusterVersion) -> Coder {
+        let mut coder = Coder::default();
+        coder.follow(version);
+        coder
+    }
+
+    /// Has it write what a cluster at `version` can read.
+    pub fn follow(&mut self, version: ClusterVersion) {
+        self.splitter.cut_binary(version >= ClusterVersion::THIRD);
+    }
+
     /// The [work](super::BatchReader::work) of all that it has [stored](Self::store) so far.
     pub fn work(&self) -> usize {
         self.work

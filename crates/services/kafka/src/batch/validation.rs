@@ -3,6 +3,7 @@
 //! The same walk through the records brings them into the [form in which they are stored](super::storing).
 
 use weir_columns::{Parts, RUN};
+use weir_runtime::version::ClusterVersion;
 
 use super::reader::Step;
 use super::recompressor::Recompressor;
@@ -255,6 +256,11 @@ impl Validation {
 }
 
 impl BatchReader {
+    /// Has its validations write all that a cluster at `version` can read. Until then they keep to the first.
+    pub fn validate_for(&mut self, version: ClusterVersion) {
+        self.coder.get_or_insert_default().follow(version);
+    }
+
     /// A whole [`Validation`] at once. Gives the records' highest timestamp.
     pub fn validate(&mut self, batch: &Batch, max_record_bytes: usize) -> Result<i64, BatchError> {
         let mut validation = Validation::begin(self, batch, max_record_bytes)?;

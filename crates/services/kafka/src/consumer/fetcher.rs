@@ -354,7 +354,11 @@ impl Fetcher {
             .with_isolation_level(READ_COMMITTED)
             .with_topics(topics.collect())
             .with_unknown_tagged_fields(
-                self.settings.takes_columns.then_some((COLUMNS_TAG, Bytes::new())).into_iter().collect(),
+                self.settings
+                    .takes_columns
+                    .then_some((COLUMNS_TAG, Bytes::from(crate::WITH_BINARY_FIELDS)))
+                    .into_iter()
+                    .collect(),
             )
             .with_unknown_tagged_field(ORIGIN_TAG, Bytes::new())
     }

@@ -14,12 +14,19 @@ use kafka_protocol::messages::{
 };
 use weir_catalog::log::{PartitionId, Want};
 use weir_health::timeouts::BEAT;
-use weir_kafka::{Batch, BatchBuilder, COLUMNS_TAG, Compression, ErrorCode, HINDERED_TAG, MOST_FOOTPRINT, ORIGIN_TAG};
+use weir_kafka::{Batch, BatchBuilder, Compression, ErrorCode, HINDERED_TAG, MOST_FOOTPRINT, ORIGIN_TAG};
 use weir_runtime::faults::{planted, reached};
 
 use super::text;
 use crate::allowance::{Allowance, LOOKUP_WORK};
-use crate::{broker::Broker, door::Guest, history, restoring::restore, stretch::Stretch, view::Reach};
+use crate::{
+    broker::Broker,
+    door::Guest,
+    history,
+    restoring::{Literacy, restore},
+    stretch::Stretch,
+    view::Reach,
+};
 
 const LARGEST_RESPONSE: usize = 16 << 20;
 const LONGEST_WAIT_MS: i32 = 30_000;
@@ -50,11 +57,10 @@ pub(super) async fn fetch(
     version: i16,
 ) -> Result<FetchResponse> {
     name_topics(broker, &mut request).await?;
-    let takes_columns = takes_columns(&request);
+    let literacy = Literacy::of(&request);
     let mut response = fetch_as_stored(broker, guest, reach, request).await?;
-    if !takes_columns {
-        restore(broker, guest, &mut response).await?;
-    } else if broker.hinders_producers() {
+    restore(broker, guest, literacy, &mut response).await?;
+    if literacy != Literacy::Kafka && broker.hinders_producers() {
         response.unknown_tagged_fields.insert(HINDERED_TAG, Default::default());
     }
     if guest.habits.rewinds_on_empty_batch(version) && cut_after_empty_batches(&mut response) {
@@ -64,7 +70,7 @@ pub(super) async fn fetch(
     let partitions = response.responses.iter().flat_map(|topic| &topic.partitions);
     let bytes = partitions.flat_map(|partition| &partition.records).map(|records| records.len()).sum();
     broker.load.add_bytes(bytes);
-    broker.load.add_fetched(if takes_columns { bytes } else { 0 });
+    broker.load.add_fetched(if literacy == Literacy::Kafka { 0 } else { bytes });
     broker.meta.vitals().carry(bytes);
     Ok(response)
 }
@@ -100,10 +106,6 @@ async fn name_topics(broker: &Broker, request: &mut FetchRequest) -> Result<()> 
 /// Each version has either the name or the id.
 pub(super) fn answer_about(topic: &FetchTopic) -> FetchableTopicResponse {
     FetchableTopicResponse::default().with_topic(topic.topic.clone()).with_topic_id(topic.topic_id)
-}
-
-fn takes_columns(request: &FetchRequest) -> bool {
-    request.unknown_tagged_fields.contains_key(&COLUMNS_TAG)
 }
 
 async fn fetch_as_stored(
@@ -198,7 +200,7 @@ fn named_in(request: &FetchRequest) -> Vec<(&str, i32)> {
 
 fn resolve(broker: &Broker, reach: Reach, request: &FetchRequest) -> Cursors {
     let (view, mut named) = (broker.view.borrow(), BTreeSet::new());
-    let size_of = if takes_columns(request) { |batch: &Batch| batch.bytes().len() } else { Batch::restored_size };
+    let size_of = Literacy::of(request).size_of();
     let cursors = asked_in(request).map(|(topic, asked)| {
         if !topic.topic_id.is_nil() && view.topic_name(topic.topic_id)? != topic.topic.as_str() {
             return Err(ErrorCode::UnknownTopicId);

@@ -63,6 +63,7 @@ pub(crate) struct Receipt {
 pub(super) fn request(broker: &Broker, user: UserId, batches: &[Pending], haste: Haste) -> ProduceRequest {
     let (mut coder, flights, mut contents) =
         (broker.relay.coder.borrow_mut(), broker.relay.flights.borrow(), Vec::new());
+    coder.follow(broker.meta.version());
     let label = |Pending { batch, .. }: &Pending| {
         let start = contents.len();
         Label {

@@ -8,7 +8,7 @@ use weir_catalog::log::{Entry, Unmoved};
 use weir_columns::Malformed;
 use weir_columns::recoded::Part;
 use weir_kafka::{Batch, BatchReader, Coder};
-use weir_runtime::faults::planted;
+use weir_runtime::{faults::planted, version::ClusterVersion};
 
 use crate::chunk::FULL_PIECE_BYTES;
 use crate::recoded::keys::Keys;
@@ -97,8 +97,9 @@ impl Draft {
     }
 
     /// This is pure, and takes about 7 ns for each byte.
-    pub fn encode(self, keys: &mut Keys) -> Result<Encoded, Malformed> {
-        let mut tools = Default::default();
+    pub fn encode(self, keys: &mut Keys, version: ClusterVersion) -> Result<Encoded, Malformed> {
+        let mut tools = (Coder::at(version), BatchReader::default());
+        tools.1.validate_for(version);
         let mut pieces = Vec::from_iter(self.pieces.into_iter().map(|piece| match piece {
             Piece::New(piece) => piece.lay_out(&mut tools),
             Piece::Unmoved(entry) => (entry, Form::Unmoved),

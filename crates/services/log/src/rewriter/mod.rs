@@ -78,7 +78,8 @@ fn end_of_turn(broker: &Broker) -> Moment {
 }
 
 async fn encode(broker: &Broker, draft: Draft, mut keys: Keys) -> anyhow::Result<(Encoded, Keys)> {
-    broker.host.compute(move || Ok((draft.encode(&mut keys)?, keys))).await
+    let version = broker.meta.version();
+    broker.host.compute(move || Ok((draft.encode(&mut keys, version)?, keys))).await
 }
 
 async fn commit<C: Command>(broker: &Broker, step: C) -> C::Reply {

@@ -32,6 +32,34 @@ fn fetch_columns(offset: i64) -> FetchRequest {
 }
 
 #[test]
+fn binary_records_get_columns_from_the_third_version_which_older_programs_never_see() {
+    check_seeds(0..4, async |simulation| {
+        let is_raised = simulation.seed() > 0;
+        let world = match is_raised {
+            true => World::start(&simulation, 1, |settings| settings.tail_bytes = 0).await,
+            false => World::start_at_first_version(&simulation).await,
+        };
+        // Avro with Confluent's header, which happens to be UTF-8: a number of three bytes, and a string.
+        let value = |number: u32| {
+            let (first, size) = (char::from_u32(0x80 + number * 7_919 % 1_900).unwrap(), (number % 41) as u8);
+            format!("\0\0\0\0\x07{first}\x01{}{}", char::from(2 * size), "x".repeat(size.into()))
+        };
+        let (sent, mut builder) =
+            (Vec::from_iter((0..simulation.pick(&[100, 3_000])).map(value)), BatchBuilder::default());
+        sent.iter().for_each(|value| builder.push(0, None, Some(value.as_bytes())));
+        let batch = builder.finish(Compression::None, None).bytes().clone();
+        write(&mut world.connect().await, produce(batch)).await.unwrap();
+
+        let with_fields = fetch(0).with_unknown_tagged_field(COLUMNS_TAG, weir_kafka::WITH_BINARY_FIELDS.into());
+        assert_eq!(batches_for(&world, with_fields).await.iter().any(Batch::has_binary_fields), is_raised);
+        assert!(!batches_for(&world, fetch_columns(0)).await.iter().any(Batch::has_binary_fields));
+        for takes_columns in [false, true] {
+            assert_eq!(world.read(0, 0, ConsumerSettings { takes_columns, ..Default::default() }).await.unwrap(), sent);
+        }
+    });
+}
+
+#[test]
 fn all_readers_get_the_same_records_from_any_offset_and_time() {
     check_seeds(0..10, async |simulation| {
         let (codec, tail_bytes) =

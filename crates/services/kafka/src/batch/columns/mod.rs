@@ -16,6 +16,8 @@ use super::{ATTRIBUTES, Batch, BatchError, CODEC_MASK, Compression, HEADER_BYTES
 
 /// With this tagged field, a fetch says that its sender can read batches of columns.
 pub const COLUMNS_TAG: i32 = 0x5743;
+/// What that field holds if it can also read those with [binary fields](Batch::has_binary_fields).
+pub const WITH_BINARY_FIELDS: &[u8] = &[2];
 
 /// No [`Compression`] has this code, so a producer's batch that names it is refused.
 pub(super) const CODEC: i16 = 7;
@@ -26,6 +28,11 @@ impl Batch {
     /// Whether its records are stored as columns. A [`BatchReader`](super::BatchReader) gives them all the same.
     pub fn has_columns(&self) -> bool {
         self.attributes() & CODEC_MASK == CODEC
+    }
+
+    /// Whether it has columns that a job's program of 0.3.0 cannot read.
+    pub fn has_binary_fields(&self) -> bool {
+        self.has_columns() && Block::has_binary_fields(self.block())
     }
 
     /// Its records, if it [has columns](Self::has_columns). Their offsets are consecutive.
