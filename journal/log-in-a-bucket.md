@@ -14,6 +14,10 @@ Only the first was built. The others were ruled out on paper, so they have no nu
 2. **Write segments straight to the bucket.** That saves three copies of 4 bytes a reading on the disks and the network. But recoding would then stop in an outage, when the disks most need it.
 3. **Copy a segment to an object, and change the index.** Pages of the index hold spans, so each would have to be written again, and the move would have to know every format.
 
+Recoded log has since come to skip the stores, now that a write can fall back to them in an outage. It still gets an extent's id, so sweeps, scrubs, backups and the check of a new bucket needed no change.
+The writer reserves the id first, so pieces and pages can name each other within one object. The catalog gives the extent its bytes only when another machine has read them back, and that broker watches for offers, since the writer waits.
+Steps gather up to 32 MiB for one object, because each is an entry of the catalog. Flushes that [stay as they are](coded-flushes.md) move as before: a broker in the zone of a copy uploads them, so they cross no zone either.
+
 ## What keeps it safe
 
 | danger | guard | planted bug |

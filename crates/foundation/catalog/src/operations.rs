@@ -323,6 +323,8 @@ commands! {
     extents::TakeOverObjects = 310,
     extents::NoteUpload = 230,
     extents::FinishOffload = 231,
+    extents::ReserveOffload = 901 since 3,
+    extents::OfferObject = 902 since 3,
     extents::PauseOffloads = 232,
     extents::ReportObject = 311,
 
@@ -445,6 +447,8 @@ queries! {
     extents::ForeignObjects = 39,
     extents::ReadTenancy = 700 since 2,
     extents::DueOffloads = 231,
+    extents::DueOffers = 901 since 3,
+    extents::IsOfferTaken = 902 since 3,
     extents::ListOffloaded = 232,
     extents::LossOf = 311,
 

@@ -57,7 +57,10 @@ pub use objects::{
     AllocateObject, ClaimObjects, ClaimedObjects, DeadObjects, DeletableObjects, ForeignObjects, LastObject, Ownership,
     ReadTenancy, TakeOverObjects, Tenancy,
 };
-pub use offload::{DueOffloads, FinishOffload, ListOffloaded, NoteUpload, Offload, OffloadWork, PauseOffloads};
+pub use offload::{
+    DueOffers, DueOffloads, FinishOffload, IsOfferTaken, ListOffloaded, NoteUpload, OfferObject, Offload, OffloadWork,
+    PauseOffloads, ReserveOffload,
+};
 pub use placement::Layout;
 pub use reading::{ListCopies, Locate, Location, Replica};
 pub use repair::{AbandonRepair, CanRepair, ClaimRepairs, FinishRepair, Repair, ReportDamage};

@@ -5,6 +5,9 @@
 //!
 //! One broker uploads the object, and [says so](NoteUpload). A broker on another machine reads all of it back, since the
 //! bucket's name may lead the first to the wrong server. Only [its word](FinishOffload) drops the copies.
+//!
+//! Bytes that would be offloaded at once need no copies at all. Their writer [reserves](ReserveOffload) an extent, and
+//! [offers](OfferObject) an object for it. The extent has no bytes until the same word of another broker has come.
 
 use std::cell::LazyCell;
 use std::collections::{BTreeMap, BTreeSet};
@@ -12,7 +15,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use serde::{Deserialize, Serialize};
 use weir_runtime::faults::{planted, reached};
 
-use super::{CopyState, ExtentId, Extents, Placement, Span};
+use super::{CopyState, Extent, ExtentId, Extents, Placement, Span};
 use crate::paged::PagedMap;
 use crate::plan::{Duty, PlannedMachine};
 use crate::sessions::{Role, Session, SessionId};
@@ -47,12 +50,16 @@ struct Upload {
     object: ExtentId,
     uploader: SessionId,
     noted_ms: u64,
+    /// Its length, if its extent was only reserved.
+    #[serde(default)]
+    offered_bytes: Option<u64>,
 }
 
 impl Offloads {
     fn is_open_to(&self, extent: ExtentId, has_current_settings: bool) -> bool {
         let is_current = has_current_settings && self.paused_by.is_empty();
-        self.settled.contains_key(&extent) && (is_current || planted("offload-ignores-settings"))
+        let is_offered = self.uploads.get(&extent).is_some_and(|upload| upload.offered_bytes.is_some());
+        (is_offered || self.settled.contains_key(&extent)) && (is_current || planted("offload-ignores-settings"))
     }
 }
 
@@ -119,6 +126,10 @@ impl Extents {
 }
 
 impl Catalog {
+    fn may_read_back(&self, broker: &Session, upload: &Upload) -> bool {
+        broker.id != upload.uploader || self.serving_machines(Role::Log) == 1 || planted("uploader-checks-itself")
+    }
+
     pub(super) fn serving_machines(&self, role: Role) -> usize {
         self.machines_serving_as(role).count()
     }
@@ -183,7 +194,6 @@ impl Query for DueOffloads {
         }
         // No producer may depend on the bucket.
         let with_sequences = LazyCell::new(|| BTreeSet::from_iter(log.references_of_sequences()));
-        let may_check_itself = catalog.serving_machines(Role::Log) == 1 || planted("uploader-checks-itself");
         for (searched, (&id, ())) in offloads.settled.iter_from(self.from).enumerate() {
             if searched == SEARCHED_EXTENTS || work.steps.len() == MOST_STEPS {
                 work.rest = Some(id);
@@ -199,7 +209,7 @@ impl Query for DueOffloads {
                 copy.state == CopyState::Sound && extents.stores[copy.store.index()].zone == broker.zone
             };
             let mut able = Vec::from_iter(brokers.iter().filter(|broker| match upload {
-                Some(upload) => broker.id != upload.uploader || may_check_itself,
+                Some(upload) => catalog.may_read_back(broker, upload),
                 None => extent.copies.iter().any(|copy| is_near(broker, copy)),
             }));
             if able.is_empty() && upload.is_none() {
@@ -237,11 +247,83 @@ impl Command for NoteUpload {
         let is_own = object.is_object() && extents.holds.contains(&(context.session, object));
         if is_own && !extents.is_open(extent) && extents.offloads.is_open_to(extent, settings_version == *current) {
             extents.retain(object);
-            let upload = Upload { object, uploader: context.session, noted_ms: context.running_ms };
+            let upload =
+                Upload { object, uploader: context.session, noted_ms: context.running_ms, offered_bytes: None };
             if let Some(earlier) = extents.offloads.uploads.insert(extent, upload) {
                 extents.release(earlier.object);
             }
         }
+    }
+}
+
+/// Names an extent that is never to have copies. The sender's session then holds it.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct ReserveOffload;
+
+impl Command for ReserveOffload {
+    type Reply = ExtentId;
+
+    fn apply(self, Catalog { extents, .. }: &mut Catalog, context: &Context) -> ExtentId {
+        extents.last_extent.0 += 1;
+        let id = extents.last_extent;
+        extents.extents.insert(id, Extent { references: 1, ..Extent::default() });
+        extents.holds.insert((context.session, id));
+        id
+    }
+}
+
+/// The bucket has acknowledged so many bytes for an extent that the sender has reserved. Replies whether they will be read back.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct OfferObject(pub Offload, pub u64);
+
+impl Command for OfferObject {
+    type Reply = bool;
+
+    fn apply(self, Catalog { extents, settings_version: current, .. }: &mut Catalog, context: &Context) -> bool {
+        let OfferObject(Offload { extent, object, settings_version }, bytes) = self;
+        let is_own = [extent, object].iter().all(|&id| extents.holds.contains(&(context.session, id)));
+        let is_taken = is_own
+            && (object.is_object() && !extent.is_object() && (1..=super::LONGEST_EXTENT).contains(&bytes))
+            && extents.sealed_bytes(extent) == Some(0)
+            && !extents.offloads.uploads.contains_key(&extent)
+            && (settings_version == *current && extents.offloads.paused_by.is_empty());
+        if is_taken {
+            extents.retain(object);
+            let upload =
+                Upload { object, uploader: context.session, noted_ms: context.running_ms, offered_bytes: Some(bytes) };
+            extents.offloads.uploads.insert(extent, upload);
+        }
+        is_taken
+    }
+}
+
+/// Asks which [offered](OfferObject) objects a broker is to read back, each with the bytes of its extent.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct DueOffers(pub SessionId);
+
+impl Query for DueOffers {
+    type Reply = Vec<(Span, ExtentId)>;
+
+    fn answer(&self, catalog: &Catalog) -> Self::Reply {
+        let due = catalog.extents.offloads.uploads.iter().filter_map(|(&extent, upload)| {
+            let whole = Span { extent, offset: 0, length: upload.offered_bytes? };
+            let able = catalog.sessions.up(Role::Log).filter(|it| it.is_fit() && catalog.may_read_back(it, upload));
+            let able = Vec::from_iter(able);
+            (able[extent.0.checked_rem(able.len() as u64)? as usize].id == self.0).then_some((whole, upload.object))
+        });
+        due.collect()
+    }
+}
+
+/// Asks whether an [offered](OfferObject) object has become this extent's. There is no answer while it waits to be read.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct IsOfferTaken(pub ExtentId);
+
+impl Query for IsOfferTaken {
+    type Reply = Option<bool>;
+
+    fn answer(&self, Catalog { extents, .. }: &Catalog) -> Option<bool> {
+        (!extents.offloads.uploads.contains_key(&self.0)).then(|| extents.is_offloaded(self.0))
     }
 }
 
@@ -260,10 +342,12 @@ impl Command for FinishOffload {
             return reached("offload-is-refused");
         }
         reached("extent-is-offloaded");
-        offloads.uploads.remove(&extent);
+        let offered_bytes = offloads.uploads.remove(&extent).and_then(|upload| upload.offered_bytes).unwrap_or(0);
         offloads.settled.remove(&extent);
         offloads.objects.insert(extent, object);
-        offloads.bytes = offloads.bytes.wrapping_add(bytes);
+        offloads.bytes = offloads.bytes.wrapping_add(bytes + offered_bytes);
+        extents.bytes = extents.bytes.wrapping_add(offered_bytes);
+        extents.extent_mut(extent).confirmed_bytes += offered_bytes;
         extents.drop_copies(extent, |_| true);
         extents.review(extent);
     }

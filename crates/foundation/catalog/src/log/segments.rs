@@ -18,7 +18,7 @@ use crate::{Catalog, Command, Context, Query};
 /// A segment takes no more records at this size.
 pub const FULL_SEGMENT_BYTES: u64 = 32 << 20;
 /// A smaller one never moves to the bucket, so that a later one can take it in.
-const LEAST_SETTLED_BYTES: u64 = 1 << 20;
+pub const LEAST_SETTLED_BYTES: u64 = 1 << 20;
 /// Records that could not be copied are tried again this often, and at least 16 times within the cluster's retention.
 const RETRY_MS: u64 = 3_600_000;
 

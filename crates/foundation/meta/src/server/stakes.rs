@@ -31,7 +31,7 @@ impl Stake {
             | ClaimJob(_) | OfferFirstProgram(_) | WriteDiary(_) | AllocateObject(_) | ClaimObjects(_) | Enact(_)
             | Restarted(_) | Quarantine(_) | GiveWay(_) | OpenSinks(_) | CloseSinks(_) => Stake::Housekeeping,
             DeclareInputs(_) | CountRefusals(_) | MergeSequences(_) | Rewrite(_) | Recode(_) => Stake::Housekeeping,
-            GrowDictionaries(_) => Stake::Housekeeping,
+            GrowDictionaries(_) | ReserveOffload(_) | OfferObject(_) => Stake::Housekeeping,
             MarkIdle(_) | ConfigureTopic(_) | DeleteTopic(_) | DeleteRecords(_) | ChangeTopic(_) => Stake::Promise,
             UndeleteTopic(_) | PurgeTopic(_) => Stake::Promise,
             SpareExtents(_) | NoteBackup(_) | AnnouncePoint(_) | ReportSystem(_) => Stake::Housekeeping,

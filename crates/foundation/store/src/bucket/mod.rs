@@ -26,6 +26,7 @@ use weir_runtime::Host;
 use weir_runtime::faults::crash_point;
 
 pub use self::copies::{flag_name, id_in_name};
+pub use self::offload::Reservation;
 use self::retry::{Straggler, Troubles};
 use self::standing::Standing;
 pub use self::standing::{Haste, Reader};

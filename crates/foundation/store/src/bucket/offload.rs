@@ -4,26 +4,72 @@ use std::collections::BTreeMap;
 use std::convert::Infallible;
 use std::time::Duration;
 
+use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt, stream};
 use weir_catalog::extents::{
-    BLOCK_BYTES, DueOffloads, ExtentId, FinishOffload, ListOffloaded, NoteUpload, Offload, PauseOffloads, ReportObject,
-    Span,
+    BLOCK_BYTES, DueOffers, DueOffloads, ExtentId, FinishOffload, IsOfferTaken, ListOffloaded, NoteUpload, OfferObject,
+    Offload, PauseOffloads, ReportObject, ReserveOffload, Span,
 };
 use weir_catalog::settings::{ReadSettings, Settings, SettingsVersion};
 use weir_meta::Meta;
-use weir_runtime::faults::{crash_point, planted};
+use weir_runtime::faults::{crash_point, planted, reached};
+use weir_runtime::version::ClusterVersion;
 
-use super::{Bucket, ObjectError, PAGE, READS_IN_FLIGHT};
-use crate::{Store, blocks};
+use super::{Bucket, Haste, ObjectError, PAGE, READS_IN_FLIGHT};
+use crate::{Hold, Store, blocks};
 
 /// How much is read at a time.
 const PART_BYTES: u64 = 1024 * BLOCK_BYTES;
 /// A read waits for ever for stores that are away, but other extents can move meanwhile.
 const LONGEST_READ: Duration = Duration::from_secs(60);
+/// For so long a writer waits for another broker to read its object.
+const LONGEST_OFFER: Duration = Duration::from_secs(20);
 const ROUNDS_BETWEEN_SWEEPS: u32 = 6;
 const ROUNDS_BETWEEN_SCRUBS: u32 = 6;
 
+/// An extent whose bytes are to go straight to the bucket. Its id is known first, so they can refer to each other.
+pub struct Reservation {
+    bucket: Bucket,
+    settings_version: u64,
+    hold: Hold,
+}
+
+impl Reservation {
+    /// Its bytes will begin at offset 0.
+    pub fn extent(&self) -> ExtentId {
+        self.hold.extent()
+    }
+
+    /// Gives it `parts`, once a broker of another machine has read them back. Otherwise they must be written elsewhere.
+    pub async fn fill(self, parts: &[Bytes]) -> Option<Hold> {
+        let Reservation { bucket, settings_version, hold } = self;
+        let Bucket { host, meta, .. } = &bucket;
+        crash_point("offload-before-upload");
+        let written = bucket.try_write(parts, Haste::Background, false).await?;
+        crash_point("offload-after-upload");
+        let offload = Offload { extent: hold.extent(), object: written.span.extent, settings_version };
+        meta.execute(OfferObject(offload, written.span.length)).await.then_some(())?;
+        let verdict = host.timeout(LONGEST_OFFER, meta.watch(IsOfferTaken(hold.extent()), &None)).await;
+        verdict.is_ok_and(|it| it == Some(true)).then_some(hold).inspect(|_| reached("extent-begins-in-the-bucket"))
+    }
+}
+
 impl Store {
+    /// Whether a settled extent of so many `bytes` could [skip the stores](Store::reserve) now.
+    pub async fn would_offload(&self, bytes: u64) -> bool {
+        self.meta.version() >= ClusterVersion::THIRD
+            && self.current_bucket().await.is_some_and(|it| it.would_take(bytes))
+    }
+
+    /// An extent for about so many `bytes`, unless the bucket is absent or avoided, or they are too few for an object.
+    pub async fn reserve(&self, bytes: u64) -> Option<Reservation> {
+        self.would_offload(bytes).await.then_some(())?;
+        // If the settings change after this, the offer is refused.
+        let (settings_version, bucket) = (self.meta.query(SettingsVersion).await, self.current_bucket().await?);
+        let hold = Hold::new(self.host.clone(), self.meta.clone(), self.meta.execute(ReserveOffload).await);
+        Some(Reservation { bucket, settings_version, hold })
+    }
+
     /// Looks every `period` for settled extents, and helps to move them to the cluster's bucket.
     pub async fn keep_offloading(self, period: Duration) {
         while self.can_open_bucket() {
@@ -56,6 +102,7 @@ impl Store {
 impl Bucket {
     async fn offload(self, settings_version: u64, period: Duration) -> Infallible {
         let _witnessing = self.host.spawn(self.clone().keep_witnessing());
+        let _reading = self.host.spawn(self.clone().keep_reading_offers(settings_version, period));
         let (mut from, mut sweeping, mut scrubbing) = (ExtentId(0), None, None);
         loop {
             let work = self.meta.query(DueOffloads { broker: self.meta.session(), from }).await;
@@ -84,6 +131,23 @@ impl Bucket {
             from = work.rest.unwrap_or_default();
             if work.rest.is_none() {
                 self.host.sleep(period).await;
+            }
+        }
+    }
+
+    /// Their writers wait, so this does not go by the period.
+    async fn keep_reading_offers(self, settings_version: u64, period: Duration) {
+        while self.meta.version() < ClusterVersion::THIRD {
+            self.host.sleep(period).await;
+        }
+        let mut due = Vec::new();
+        loop {
+            due = self.meta.watch(DueOffers(self.meta.session()), &due).await;
+            for &(span, object) in &due {
+                let reading = self.host.timeout(LONGEST_OFFER, self.read_back(span, object, settings_version)).await;
+                if let Ok(Err(error)) = reading {
+                    tracing::warn!("{} of the log goes to the stores instead: {error}", span.extent);
+                }
             }
         }
     }

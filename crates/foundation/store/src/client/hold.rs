@@ -18,7 +18,7 @@ struct Held {
 }
 
 impl Hold {
-    pub(super) fn new(host: Host, meta: Meta, extent: ExtentId) -> Hold {
+    pub(crate) fn new(host: Host, meta: Meta, extent: ExtentId) -> Hold {
         Hold(Rc::new(Held { host, meta, extent }))
     }
 

@@ -111,7 +111,7 @@ impl Store {
         self.current_bucket().await.ok_or(None)?.read_unless_failing(&spans).await
     }
 
-    pub(super) async fn current_bucket(&self) -> Option<Bucket> {
+    pub(crate) async fn current_bucket(&self) -> Option<Bucket> {
         let access = self.bucket.as_ref()?;
         if access.open.is_some() {
             let settings = self.meta.query(ReadSettings).await?;

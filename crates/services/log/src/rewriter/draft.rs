@@ -51,6 +51,24 @@ pub(super) enum Form {
     Recoded { body: Vec<u8>, needs_dictionary: bool },
 }
 
+impl Form {
+    /// What is to be written of it, without a head.
+    fn bytes(&self) -> u64 {
+        match self {
+            Form::Unmoved => 0,
+            Form::Plain(plain) => plain.len() as u64,
+            Form::Recoded { body, .. } => body.len() as u64,
+        }
+    }
+}
+
+impl Encoded {
+    /// Those of its new pieces.
+    pub fn bytes(&self) -> u64 {
+        self.pieces.iter().map(|(_, form)| form.bytes()).sum()
+    }
+}
+
 impl Draft {
     pub fn pieces(&self) -> usize {
         self.pieces.len()

@@ -1,7 +1,11 @@
 //! Makes drafts durable, in three writes however many they are: dictionaries, the pieces that name those, and pages.
+//!
+//! With a bucket, whatever would move there anyway goes there at once, as one object, and so crosses no zone.
+
+use std::cell::RefCell;
 
 use bytes::Bytes;
-use weir_catalog::extents::Span;
+use weir_catalog::extents::{ExtentId, Span};
 use weir_catalog::log::{Entry, Page, PartitionId, StagedPage};
 use weir_store::{Appender, Hold, Written};
 
@@ -29,17 +33,51 @@ pub(super) struct Stored {
     pub pages: Vec<(StagedPage, Span)>,
 }
 
+/// Where some of the bytes go.
+#[derive(Clone, Copy)]
+enum Place<'a> {
+    Stores(&'a Appender),
+    /// They are gathered for the object of this extent.
+    Bucket(ExtentId, &'a RefCell<Vec<Bytes>>),
+}
+
 /// Writes the dictionaries with the first of `appenders`, and all else with the second. Also gives the holds on all that.
 pub(super) async fn write(broker: &Broker, outputs: &[Output], appenders: [&Appender; 2]) -> (Vec<Stored>, Vec<Hold>) {
+    write_to(broker, outputs, appenders.map(Place::Stores)).await
+}
+
+/// Writes them to the bucket, if that takes them. The dictionaries go with them, unless they have an appender.
+pub(super) async fn offload(
+    broker: &Broker,
+    outputs: &[Output],
+    dictionaries: Option<&Appender>,
+) -> Option<(Vec<Stored>, Vec<Hold>)> {
+    let bytes = outputs.iter().map(|output| output.encoded.bytes()).sum();
+    let (reservation, parts) = (broker.store.reserve(bytes).await?, RefCell::default());
+    let object = Place::Bucket(reservation.extent(), &parts);
+    let (stored, mut holds) = write_to(broker, outputs, [dictionaries.map_or(object, Place::Stores), object]).await;
+    broker.meta.vitals().carry(bytes as usize);
+    holds.push(reservation.fill(&parts.into_inner()).await?);
+    Some((stored, holds))
+}
+
+async fn write_to(broker: &Broker, outputs: &[Output], places: [Place<'_>; 2]) -> (Vec<Stored>, Vec<Hold>) {
     let mut holds = Vec::new();
-    let mut write = async |appender: &Appender, items: Vec<Bytes>| {
-        let (spans, hold) = write_each(broker, appender, &items).await;
+    let mut write = async |place: Place<'_>, items: Vec<Bytes>| {
+        let (spans, hold) = match place {
+            Place::Stores(appender) => write_each(broker, appender, &items).await,
+            Place::Bucket(extent, parts) => {
+                let offset = parts.borrow().iter().map(|part| part.len() as u64).sum();
+                parts.borrow_mut().extend_from_slice(&items);
+                (spans_of(&items, extent, offset), None)
+            }
+        };
         holds.extend(hold);
         spans.into_iter()
     };
 
     let new_parts = outputs.iter().filter_map(|output| output.encoded.dictionary.clone()?.1.map(Bytes::from));
-    let mut spans = write(appenders[0], new_parts.collect()).await;
+    let mut spans = write(places[0], new_parts.collect()).await;
     let parts = Vec::from_iter(outputs.iter().map(|output| {
         let Some((kept, new)) = &output.encoded.dictionary else { return Vec::new() };
         output.parts[..*kept].iter().copied().chain(spans.by_ref().take(new.iter().len())).collect()
@@ -48,7 +86,7 @@ pub(super) async fn write(broker: &Broker, outputs: &[Output], appenders: [&Appe
     let pieces = outputs.iter().zip(&parts).flat_map(|(output, parts)| {
         output.encoded.pieces.iter().filter_map(|(entry, form)| bytes_of(entry, form, parts))
     });
-    let (mut spans, mut pages) = (write(appenders[1], pieces.collect()).await, Vec::new());
+    let (mut spans, mut pages) = (write(places[1], pieces.collect()).await, Vec::new());
     let mut last_pieces = vec![None; outputs.len()];
     for (output, last) in outputs.iter().zip(&mut last_pieces) {
         let entries = output.encoded.pieces.iter().map(|&(entry, ref form)| match form {
@@ -60,7 +98,7 @@ pub(super) async fn write(broker: &Broker, outputs: &[Output], appenders: [&Appe
 
     let (staged, bytes): (Vec<_>, Vec<_>) =
         pages.iter().flatten().map(|it| encode_page(it, broker.meta.version())).unzip();
-    let mut written = staged.into_iter().zip(write(appenders[1], bytes.into_iter().map(Bytes::from).collect()).await);
+    let mut written = staged.into_iter().zip(write(places[1], bytes.into_iter().map(Bytes::from).collect()).await);
     let stored = pages.iter().zip(parts).zip(last_pieces).map(|((pages, parts), last_piece)| {
         let (_, span) = written.next().expect("each was written");
         // It has this level even if an unmoved page is among its entries.
@@ -78,11 +116,15 @@ pub(crate) async fn write_each(broker: &Broker, appender: &Appender, items: &[By
     // They go out to two other machines.
     broker.meta.vitals().carry(2 * items.iter().map(Bytes::len).sum::<usize>());
     let Written { span, hold } = appender.write_parts(items).await;
-    let spans = items.iter().scan(0, |end, item| {
-        *end += item.len() as u64;
-        Some(span.slice(*end - item.len() as u64..*end))
-    });
-    (spans.collect(), Some(hold))
+    (spans_of(items, span.extent, span.offset), Some(hold))
+}
+
+/// Those of `items` that follow each other from `offset`.
+fn spans_of(items: &[Bytes], extent: ExtentId, offset: u64) -> Vec<Span> {
+    let lengths = items.iter().map(|item| item.len() as u64);
+    lengths
+        .scan(offset, |end, length| Some(Span { extent, offset: std::mem::replace(end, *end + length), length }))
+        .collect()
 }
 
 fn bytes_of(entry: &Entry, form: &Form, parts: &[Span]) -> Option<Bytes> {

@@ -9,7 +9,7 @@ use weir_catalog::extents::{ExtentId, Span};
 use weir_catalog::log::{Recoding, Rewriting, Want};
 use weir_runtime::faults::reached;
 
-use super::draft::{Draft, Form};
+use super::draft::Draft;
 use super::recoding::load_keys;
 use super::source::Source;
 use crate::{broker::Broker, history};
@@ -104,9 +104,6 @@ async fn gain_of_sample(broker: &Broker, mut recoding: Recoding, extent: ExtentI
     }
     let keys = load_keys(broker, &mut recoding).await?;
     // New keys do not count, in the hope that they come again.
-    let sizes = super::encode(broker, draft, keys).await?.0.pieces.into_iter().map(|(entry, form)| match form {
-        Form::Recoded { body, .. } => body.len() as u64,
-        Form::Plain(_) | Form::Unmoved => entry.bytes,
-    });
-    Ok(1.0 - sizes.sum::<u64>() as f64 / stored_bytes.max(1) as f64)
+    let recoded_bytes = super::encode(broker, draft, keys).await?.0.bytes();
+    Ok(1.0 - recoded_bytes as f64 / stored_bytes.max(1) as f64)
 }

@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use anyhow::Result;
 use weir_catalog::log::{PartitionId, Recode, RecodedRange, Recoding, Rewriting, StoredDictionary};
 use weir_runtime::faults::reached;
-use weir_store::{Appender, AppenderOptions};
+use weir_store::{Appender, AppenderOptions, Hold};
 
 use super::draft::{Draft, Encoded};
 use super::output::{self, Output, Stored};
@@ -15,6 +15,8 @@ use crate::recoded::{self, keys, keys::Keys};
 
 /// A step's page takes no more entries once it has so many.
 const FULL_PAGE: usize = 256;
+/// So many steps may wait for each other, to fill an object.
+const MOST_STEPS: usize = 64;
 
 /// Steps that have yet to be written.
 struct Steps<'a> {
@@ -25,6 +27,8 @@ struct Steps<'a> {
     outputs: Vec<Output>,
     bytes: u64,
     full_bytes: u64,
+    /// Whether the bucket takes what is recoded. After one failure it is not tried until the next round.
+    offloads: bool,
     versions: BTreeMap<PartitionId, u64>,
 }
 
@@ -39,6 +43,7 @@ pub(super) async fn recode(broker: &Broker, mut due: Vec<Recoding>) -> BTreeMap<
         outputs: Vec::new(),
         bytes: 0,
         full_bytes,
+        offloads: !due.is_empty() && broker.store.would_offload(u64::MAX).await,
         versions: BTreeMap::new(),
     };
     let mut source = Source::new(broker);
@@ -100,7 +105,9 @@ impl Steps<'_> {
             let (parts, pages) = (dictionary.parts.clone(), std::mem::take(&mut pages));
             self.outputs.push(Output { partition: work.partition, encoded, parts, pages });
             self.steps.push((Rewriting { to: offset, ..work }, dictionary.clone()));
-            if is_full {
+            if is_full && self.may_wait() {
+                self.bytes = 0;
+            } else if is_full {
                 let Some(last) = self.commit().await else { break };
                 dictionary = last.dictionary.unwrap_or(dictionary);
             }
@@ -109,11 +116,30 @@ impl Steps<'_> {
         Ok(())
     }
 
+    /// Each object is an entry of the catalog, so steps gather for a large one. But the next must know where new keys lie.
+    fn may_wait(&self) -> bool {
+        let has_new_keys =
+            self.outputs.last().is_some_and(|last| matches!(last.encoded.dictionary, Some((_, Some(_)))));
+        let bytes: u64 = self.outputs.iter().map(|output| output.encoded.bytes()).sum();
+        self.offloads && !has_new_keys && bytes < self.broker.settings.segment_bytes && self.outputs.len() < MOST_STEPS
+    }
+
+    async fn write(&mut self, outputs: &[Output]) -> (Vec<Stored>, Vec<Hold>) {
+        let bytes = outputs.iter().map(|output| output.encoded.bytes()).sum();
+        if self.offloads && self.broker.store.would_offload(bytes).await {
+            match output::offload(self.broker, outputs, Some(&self.appenders[0])).await {
+                Some(written) => return written,
+                None => self.offloads = false,
+            }
+        }
+        output::write(self.broker, outputs, self.appenders.each_ref()).await
+    }
+
     /// Gives the last range, if the catalog has taken it. Others are asked for again.
     async fn commit(&mut self) -> Option<RecodedRange> {
         let outputs = Some(std::mem::take(&mut self.outputs)).filter(|outputs| !outputs.is_empty())?;
         self.bytes = 0;
-        let (stored, _holds) = output::write(self.broker, &outputs, self.appenders.each_ref()).await;
+        let (stored, _holds) = self.write(&outputs).await;
         let ranges = self.steps.drain(..).zip(outputs).zip(stored);
         let ranges = Vec::from_iter(ranges.map(
             |(((step, mut dictionary), output), Stored { entry, last_piece, parts, pages })| {

@@ -3,7 +3,7 @@
 //! A segment has its own dictionary, pieces and page, all in one extent.
 
 use anyhow::Result;
-use weir_catalog::log::{Compaction, DueCopies, DueRecodings, Rewrite, Rewriting};
+use weir_catalog::log::{Compaction, DueCopies, DueRecodings, LEAST_SETTLED_BYTES, Rewrite, Rewriting};
 use weir_columns::recoded::LARGEST_DICTIONARY;
 use weir_kafka::{Batch, BatchError, BatchReader, Progress, Sieve};
 use weir_runtime::{
@@ -91,6 +91,11 @@ async fn commit(broker: &Broker, step: Rewriting, draft: Draft, leaves_tombstone
     let mut rewrite = Rewrite { step, segment: None, unmoved: encoded.unmoved.clone(), leaves_tombstones };
     let (is_empty, mut holds) = (encoded.pieces.is_empty(), Vec::new());
     let outputs = [Output { partition: step.partition, encoded, parts: Vec::new(), pages: Vec::new() }];
+    if would_settle(broker, &outputs[0])
+        && let Some((stored, in_bucket)) = output::offload(broker, &outputs, None).await
+    {
+        (rewrite.segment, holds) = (Some(stored[0].entry), in_bucket);
+    }
     let appender = broker.store.appender(AppenderOptions { roll_bytes: u64::MAX, ..AppenderOptions::default() });
     while rewrite.segment.is_none() && !is_empty {
         let stored;
@@ -103,6 +108,13 @@ async fn commit(broker: &Broker, step: Rewriting, draft: Draft, leaves_tombstone
     anyhow::ensure!(is_done, "they have changed meanwhile, or are held");
     reached(if step.compaction.is_some() { "log-compacts" } else { "log-copies" });
     Ok(())
+}
+
+/// A segment that is small, or of a compacted topic, will be read again, which must not wait for the bucket.
+fn would_settle(broker: &Broker, Output { partition, encoded, .. }: &Output) -> bool {
+    let layout = &broker.view.borrow().layout;
+    layout.name_of(*partition).is_some_and(|(topic, _)| !layout.topics[topic].config.compacts())
+        && encoded.pieces.iter().map(|(entry, _)| entry.bytes).sum::<u64>() >= LEAST_SETTLED_BYTES
 }
 
 struct Walker<'a> {

@@ -22,7 +22,8 @@ use super::{MINUTE, SECOND, processes, running, strike};
 #[test]
 fn seeds_in_which_the_log_moves_to_a_bucket_pass() {
     let summary = check_seeds(0..80, story_with_offloading);
-    for case in ["extent-is-offloaded", "offloaded-extent-is-read", "offload-is-refused"] {
+    for case in ["extent-is-offloaded", "extent-begins-in-the-bucket", "offloaded-extent-is-read", "offload-is-refused"]
+    {
         assert!(summary.passed == 1 || summary.reached.contains_key(case), "no seed reached {case}");
     }
 }
@@ -36,14 +37,37 @@ fn log_in_a_bucket_is_backed_up_and_restored() {
 fn uploads_that_the_bucket_acknowledges_and_loses_cost_no_copy() {
     let story = async |simulation: Simulation| {
         let trial = offloading(&simulation).await;
+        if simulation.seed() >= 3 {
+            // Nothing is large enough to skip the stores.
+            trial.cluster.bucket.set_least_bytes(u64::MAX);
+        }
         trial.cluster.bucket.set_loses_state(true);
         simulation.sleep(SECOND * 30).await;
         trial.cluster.bucket.set_loses_state(false);
         until_more_has_moved(&simulation, &trial).await;
         trial.finish().await;
     };
-    check_seeds(0..3, story);
-    PlantedBug::new("offload-skips-reading-back", "the log needs an object").assert_caught(0..3, story);
+    check_seeds(0..6, story);
+    for seeds in [0..3, 3..6] {
+        PlantedBug::new("offload-skips-reading-back", "the log needs an object").assert_caught(seeds, story);
+    }
+}
+
+#[test]
+fn recoded_log_skips_the_stores_but_for_an_outage() {
+    check_seeds(0..3, async |simulation| {
+        let trial = offloading(&simulation).await;
+        let count = || ["extent-begins-in-the-bucket", "log-recodes"].map(|case| simulation.times_reached(case));
+        simulation.until(MINUTE, "an extent in the bucket", || count()[0] > 0).await;
+        trial.cluster.bucket.set_away(true);
+        simulation.sleep(MINUTE).await;
+        let [direct, recodings] = count();
+        simulation.until(MINUTE, "recoding in an outage", || count()[1] > recodings + 3).await;
+        assert_eq!(count()[0], direct);
+        trial.cluster.bucket.set_away(false);
+        simulation.until(MINUTE * 2, "another extent in the bucket", || count()[0] > direct).await;
+        trial.finish().await;
+    });
 }
 
 #[test]
