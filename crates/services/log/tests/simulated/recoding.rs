@@ -145,6 +145,8 @@ fn planted_bugs_are_caught() {
 #[test]
 fn a_piece_that_does_not_decode_to_itself_is_kept_as_it_was() {
     let with_faulty_codec = async |simulation: Simulation| {
+        // Otherwise the keys are stored before recoding sees them, and it has no new ones to miscount.
+        simulation.plant("log-codes-no-flush");
         simulation.plant("columns-miscount-ids");
         shrink(&simulation).await;
     };
