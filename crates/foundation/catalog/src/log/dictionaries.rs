@@ -40,7 +40,8 @@ impl Log {
 
     /// A broker has its own copy in memory, and would not notice that the stores have lost theirs.
     fn has_keys_in(&self, extents: &Extents, extent: ExtentId) -> bool {
-        self.last_writes().contains_key(&extent) && extents.is_available(extent)
+        self.last_writes().contains_key(&extent)
+            && (extents.is_available(extent) || planted("log-offloads-dictionaries"))
     }
 
     /// Keeps the `needed` extents for as long as what the present command appends. Says whether the log has them all.

@@ -80,7 +80,8 @@ pub use retention::Retention;
 pub use rosters::{Applicant, ListRosters, ReadRosters, Roster, RosterMember, RosterOutcome, RosterPhase, StoreRoster};
 pub use rules::{CountRefusals, DeclareInputs, Hazard, ListRefusals, Refusals, Rules, Ruling, TIMESTAMP_AFTER_MAX_MS};
 pub use segments::{
-    CompactedEnds, Compaction, CountCompactions, DueCopies, DueRewrites, FULL_SEGMENT_BYTES, LEAST_SETTLED_BYTES, Rewrite, Rewriting,
+    CompactedEnds, Compaction, CountCompactions, DueCopies, DueRewrites, FULL_SEGMENT_BYTES, LEAST_SETTLED_BYTES,
+    Rewrite, Rewriting,
 };
 pub use sequences::{
     DueMerges, MOST_INLINE_STREAMS, Merge, MergeSequences, MergedInto, ReadSequences, RecentBatch, Run, Sequences,

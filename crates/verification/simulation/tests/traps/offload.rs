@@ -74,7 +74,8 @@ fn recoded_log_skips_the_stores_but_for_an_outage() {
 fn nor_does_a_machine_that_the_buckets_name_leads_to_another_server() {
     let story = async |simulation: Simulation| {
         let trial = offloading(&simulation).await;
-        // It leads no partition, so it reads nothing from the bucket but uploads.
+        // It leads no partition, so it reads nothing from the bucket but uploads, and those only of extents on the stores.
+        trial.cluster.bucket.set_least_bytes(u64::MAX);
         let name = trial.cluster.query(Survey).await.0.brokers[4].address.host.clone();
         let (buckets, machine) = (&trial.cluster.buckets, &simulation.machine(&name));
         buckets.mislead(Some(machine));
