@@ -285,6 +285,7 @@ impl Catalog {
         match command {
             Doubt(_) | AllocateExtent(_) | ConfirmSpan(_) | DropHold(_) | JoinAsStore(_) | StoreReady(_) => false,
             GiveUpOnStore(_) | ReportDamage(_) | ClaimRepairs(_) | FinishRepair(_) | AbandonRepair(_) => false,
+            VerifyCopies(_) => false,
             ClaimMoves(_) | Unpin(_) | SpareExtents(_) | CloseCluster(_) | ReopenCluster(_) => false,
             NoteBackup(_) | AnnouncePoint(_) | ReportRoom(_) | ReportObject(_) | ReportSystem(_) => false,
             // A copy's newest epoch may be older than one that its readers have seen.
@@ -358,7 +359,7 @@ impl Catalog {
             if let Outcome::Registered(session) = self.apply_in_place(Change::Register(store)) {
                 let running_ms = self.history.running_ms();
                 let context = Context { session, index: latest.index, now_ms: 0, running_ms };
-                JoinAsStore { layout: Layout::default() }.apply(self, &context);
+                JoinAsStore::new(Layout::default()).apply(self, &context);
             }
         }
         self.end_sessions();

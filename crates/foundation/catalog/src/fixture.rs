@@ -21,7 +21,7 @@ impl Fixture {
         let mut fixture = Fixture { catalog: Catalog::default(), index: 0, running_ms: 0, stores: Vec::new() };
         for machine in 0..machines {
             let session = fixture.register(machine, machine % zones, Role::Store, 0);
-            fixture.execute(session, JoinAsStore { layout: Layout { machines, zones } });
+            fixture.execute(session, JoinAsStore::new(Layout { machines, zones }));
             fixture.execute(session, StoreReady { is_full: false });
             fixture.stores.push(session);
         }

@@ -239,6 +239,7 @@ commands! {
     extents::AbandonRepair = 10,
     extents::ClaimMoves = 11,
     extents::ReportRoom = 260,
+    extents::VerifyCopies = 920 since 3,
 
     // The log.
     log::AddPartitions = 12,

@@ -105,7 +105,7 @@ impl Extents {
             self.drop_copies(id, |_| true);
             self.enqueue(id, None);
         }
-        (self.stores, self.unfit, self.moves) = Default::default();
+        (self.stores, self.unfit, self.moves, self.absences) = Default::default();
     }
 
     /// Gives each extent a whole set of copies, on the stores that have least.

@@ -16,7 +16,7 @@ use serde::{Deserialize, Serialize};
 use weir_runtime::faults::{planted, reached};
 
 use super::repair::{CLAIM_BYTES, CLAIM_EXTENTS};
-use super::{CopyId, CopyState, ExtentId, Extents, Placement, Repair, StoreId};
+use super::{CopyId, ExtentId, Extents, Placement, Repair, StoreId};
 use crate::sessions::Sessions;
 use crate::{Catalog, Command, Context, Query};
 
@@ -162,8 +162,8 @@ impl Extents {
 
     /// Some copies of one giver that `taker` should have in its place.
     fn moves_for(&self, sessions: &Sessions, taker: StoreId, appetite: Appetite) -> Vec<(ExtentId, Placement)> {
-        let is_calm =
-            self.repair_queue.is_empty() && !self.is_reviewing() && self.absent_stores(sessions).next().is_none();
+        let has_absent = self.absent_stores(sessions).next().is_some() || !self.absences.stores.is_empty();
+        let is_calm = self.repair_queue.is_empty() && !self.is_reviewing() && !has_absent;
         let is_able = self.can_take_copies(sessions, taker) && self.is_fit(taker);
         let Some(shortfall) = self.shortfall(taker, appetite).filter(|_| is_calm && is_able) else { return Vec::new() };
         let givers = self.givers();
@@ -224,7 +224,7 @@ impl Extents {
         let extent = &self.extents[&id];
         // Sealing an empty extent would drop its copies.
         let is_chosen = !extent.is_open || (choice == Choice::OpenToo && extent.confirmed_bytes > 0);
-        let is_safe = |copy: &Placement| copy.state == CopyState::Sound && self.stores[copy.store.index()].is_trusted();
+        let is_safe = |copy: &Placement| self.is_sound(copy) && self.stores[copy.store.index()].is_trusted();
         let is_whole = extent.copies.len() == self.layout.copies() && extent.copies.iter().all(is_safe);
         let in_zone_of = |store| extent.copies.iter().filter(|copy| self.share_zone(copy.store, store)).count();
         let keeps_zones = self.share_zone(giver, taker) || in_zone_of(taker) == 0 || in_zone_of(giver) > 1;

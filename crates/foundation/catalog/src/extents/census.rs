@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use serde::{Deserialize, Serialize};
 
-use super::{CopyState, ExtentId, Extents, Fitness, StoreId};
+use super::{ExtentId, Extents, Fitness, StoreId};
 use crate::sessions::Role;
 use crate::{Catalog, Query};
 
@@ -65,7 +65,9 @@ impl Query for Census {
 
     fn answer(&self, catalog @ Catalog { extents, .. }: &Catalog) -> Health {
         let mut absent_by_zone = BTreeMap::<&str, u64>::new();
-        for (_, store) in extents.each_store().filter(|(id, _)| !extents.is_ready(*id)) {
+        for (_, store) in
+            extents.each_store().filter(|(id, store)| !extents.is_ready(*id) || store.unverified.is_some())
+        {
             *absent_by_zone.entry(&store.zone).or_default() += store.copies.len() as u64;
         }
         let with_fewer_than = |copies: usize| {
@@ -102,7 +104,7 @@ impl Extents {
     /// Brings an extent's part in the counts up to date. An empty or offloaded one has none.
     pub(super) fn count(&mut self, id: ExtentId) {
         let extent = &self.extents[&id];
-        let sound = extent.copies.iter().filter(|copy| copy.state == CopyState::Sound);
+        let sound = extent.copies.iter().filter(|copy| self.is_sound(copy));
         let redundancy = self.needs_copies(id).then(|| Redundancy {
             anywhere: self.independent(sound.clone(), |copy| copy.store).len() as u8,
             on_ready_stores: self.independent(sound.filter(|copy| self.is_ready(copy.store)), |copy| copy.store).len()
@@ -130,7 +132,7 @@ impl Extents {
     /// Whether a store that is up has a sound copy of `extent`.
     pub(crate) fn is_available(&self, extent: ExtentId) -> bool {
         let mut copies = self.extents.get(&extent).into_iter().flat_map(|extent| &extent.copies);
-        copies.any(|copy| copy.state == CopyState::Sound && self.is_ready(copy.store))
+        copies.any(|copy| self.is_sound(copy) && self.is_ready(copy.store))
     }
 
     fn is_ready(&self, store: StoreId) -> bool {

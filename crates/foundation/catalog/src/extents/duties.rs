@@ -1,6 +1,7 @@
 //! What a store should have on its disk.
 
 use serde::{Deserialize, Serialize};
+use weir_runtime::version::ClusterVersion;
 
 use super::stores::Store;
 use super::{CopyId, CopyState, ExtentId, Extents, StoreId};
@@ -22,22 +23,31 @@ pub struct News {
     pub is_trusted: bool,
     /// Whether the catalog takes it for full.
     pub is_full: bool,
-    /// Stores that are not ready, but have not been given up on.
+    /// The stores that it is to give up on if they stay away. From cluster version 3 there are none.
     pub absent: Vec<StoreId>,
     /// Whether any extent waits for a store to copy it.
     pub has_repairs: bool,
+    /// From cluster version 3, whether any store is away whose copies are not being replaced yet.
+    #[serde(default)]
+    pub has_absent: bool,
+    /// Whether it has copies to [verify](super::VerifyCopies).
+    #[serde(default)]
+    pub has_unverified: bool,
 }
 
 impl Query for NewsFor {
     type Reply = News;
 
-    fn answer(&self, Catalog { extents, sessions, .. }: &Catalog) -> News {
+    fn answer(&self, Catalog { extents, sessions, plan, .. }: &Catalog) -> News {
+        let stores_give_up = plan.version < ClusterVersion::THIRD;
         extents.stores.get(self.0.index()).map_or_else(News::default, |store| News {
             revision: store.revision,
             is_trusted: store.is_trusted(),
             is_full: store.is_full,
-            absent: extents.absent_stores(sessions).collect(),
+            absent: if stores_give_up { extents.absent_stores(sessions).collect() } else { Vec::new() },
             has_repairs: !extents.repair_queue.is_empty(),
+            has_absent: !extents.absences.stores.is_empty(),
+            has_unverified: store.is_trusted() && store.unverified.is_some(),
         })
     }
 }

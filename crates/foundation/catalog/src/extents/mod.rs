@@ -16,6 +16,7 @@
 //! }
 //! ```
 
+mod absences;
 mod backups;
 mod balance;
 mod census;
@@ -37,13 +38,16 @@ mod span;
 mod stores;
 #[cfg(test)]
 mod tests;
+mod verification;
 mod writing;
 
 use std::collections::{BTreeMap, BTreeSet};
 
 use serde::{Deserialize, Serialize};
 use weir_runtime::faults::{planted, reached, show};
+use weir_runtime::version::ClusterVersion;
 
+pub use absences::GIVE_UP_AFTER;
 pub use balance::{Appetite, CanMove, ClaimMoves, Prospect};
 pub use census::{Census, Health};
 pub(crate) use columns::Columns;
@@ -67,6 +71,7 @@ pub use repair::{AbandonRepair, CanRepair, ClaimRepairs, FinishRepair, Repair, R
 pub use room::{InputLimit, InputRoom, ReadRoom, ReportRoom};
 pub use span::{BLOCK_BYTES, CopyId, ExtentId, Span};
 pub use stores::{GiveUpOnStore, JoinAsStore, Standing, StoreId, StoreReady};
+pub use verification::{Unverified, VerifyCopies};
 pub use writing::{AllocateExtent, ConfirmSpan, Confirmed, DropHold, TooFewStores};
 
 use crate::paged::PagedMap;
@@ -124,6 +129,8 @@ pub struct Extents {
     room: room::Room,
     #[serde(default)]
     grace: grace::Grace,
+    #[serde(default)]
+    absences: absences::Absences,
 }
 
 /// Why a command may not name some bytes.
@@ -179,6 +186,12 @@ pub(crate) fn handle_event(catalog: &mut Catalog, event: Event, context: &Contex
         _ => {}
     }
     catalog.extents.follow_sessions(&catalog.sessions);
+    if catalog.plan.version >= ClusterVersion::THIRD {
+        catalog.extents.note_absences(&catalog.sessions, context.running_ms);
+        if event == Event::Tick {
+            catalog.extents.give_up_on_overdue(&catalog.sessions, context.running_ms);
+        }
+    }
 }
 
 impl Extents {

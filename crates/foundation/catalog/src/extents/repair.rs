@@ -31,7 +31,7 @@ impl Extents {
         let wanted = self.layout.copies();
         let extent = &self.extents[&id];
         let is_safe = |copy: &&Placement| {
-            let is_sound = copy.state == CopyState::Sound
+            let is_sound = self.is_sound(copy)
                 || (copy.state == CopyState::Wanted && planted("catalog-drops-copy-before-replacement"));
             is_sound && self.stores[copy.store.index()].is_trusted() && self.stays(copy.store)
         };
@@ -46,7 +46,8 @@ impl Extents {
         let urgency = Urgency { failed_repairs: extent.failed_repairs, copies: (copies + leaving) as u8 };
         // An empty extent has nothing to copy. But its writer may be idle, and would keep a drain waiting for ever.
         let needs_claim = self.needs_copies(id) || (extent.is_open && leaving > 0);
-        self.enqueue(id, (copies < wanted && needs_claim).then_some(urgency));
+        let can_wait = (2..wanted).contains(&copies) && self.lacks_only_awaited(extent);
+        self.enqueue(id, (copies < wanted && needs_claim && !can_wait).then_some(urgency));
         self.count(id);
     }
 
@@ -105,6 +106,16 @@ impl Extents {
     /// The copies that need no replacement. That includes those on a store that may be back in a moment.
     fn expected_copies<'a>(&'a self, extent: &'a Extent) -> impl Iterator<Item = &'a Placement> {
         extent.copies.iter().filter(|copy| self.is_expected(copy) && self.stays(copy.store))
+    }
+
+    /// Whether it would be whole if the zone that is away returned, and no repair of it has begun.
+    fn lacks_only_awaited(&self, extent: &Extent) -> bool {
+        let may_count = |copy: &&Placement| {
+            let is_kept = self.is_expected(copy) && self.stays(copy.store) || self.is_awaited(copy.store);
+            copy.state == CopyState::Sound && is_kept
+        };
+        let copies = self.independent(extent.copies.iter().filter(may_count), |copy| copy.store).len();
+        copies == self.layout.copies() && copies == extent.copies.len()
     }
 
     fn is_expected(&self, copy: &Placement) -> bool {

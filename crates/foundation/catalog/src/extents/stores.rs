@@ -1,10 +1,13 @@
 //! The stores, and how far their copies are trusted.
 
 use std::collections::VecDeque;
+use std::ops::Range;
+use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 use weir_runtime::Address;
 use weir_runtime::faults::{planted, reached};
+use weir_runtime::version::ClusterVersion;
 
 use super::{CopyId, CopyState, ExtentId, Extents, Layout};
 use crate::paged::PagedMap;
@@ -44,7 +47,7 @@ pub(super) struct Store {
     pub(super) session: SessionId,
     /// This session has compared its disk with `copies`, and reported what is lacking.
     pub(super) is_checked: bool,
-    /// It has been away for so long that its copies are being replaced.
+    /// It has been away for so long that its copies are being replaced, unless they are [awaited](super::absences).
     pub(super) is_given_up: bool,
     pub(super) is_full: bool,
     /// Its machine's, by the plan.
@@ -59,6 +62,9 @@ pub(super) struct Store {
     /// What it last [reported](super::ReportRoom).
     #[serde(default)]
     pub(super) input_room: Option<u64>,
+    /// The copies that count only once it has [verified](super::verification) them.
+    #[serde(default)]
+    pub(super) unverified: Option<Range<CopyId>>,
 }
 
 impl Store {
@@ -145,13 +151,24 @@ impl Extents {
         }
     }
 
+    /// Every extent must be reviewed afterwards.
+    pub(super) fn give_up(&mut self, store: StoreId) {
+        reached("store-given-up");
+        self.stores[store.index()].is_given_up = true;
+        self.end_writes_to(store);
+    }
+
     pub(super) fn stop_writes_to(&mut self, store: StoreId) {
+        self.end_writes_to(store);
+        self.review_all();
+    }
+
+    fn end_writes_to(&mut self, store: StoreId) {
         // Only an extent that is held can be open.
         self.those_on(store, self.holds.iter().map(|(_, extent)| extent))
             .into_iter()
             .for_each(|extent| self.seal(extent));
         self.call_off_fetches(store);
-        self.review_all();
     }
 
     /// Takes back the copies that `store` is fetching, so that others can claim them, and ends the moves of its extents.
@@ -172,6 +189,16 @@ impl Extents {
 pub struct JoinAsStore {
     /// The size of the cluster, for one whose plan lists no machines, as in a test of the stores alone.
     pub layout: Layout,
+    /// How long any store may be away, for a test that cannot wait for [`GIVE_UP_AFTER`](super::GIVE_UP_AFTER).
+    #[serde(default)]
+    pub give_up_after: Option<Duration>,
+}
+
+impl JoinAsStore {
+    /// The command of a store that is as patient as any.
+    pub fn new(layout: Layout) -> JoinAsStore {
+        JoinAsStore { layout, give_up_after: None }
+    }
 }
 
 impl Command for JoinAsStore {
@@ -203,10 +230,14 @@ impl Command for JoinAsStore {
                 revision: 0,
                 changes: VecDeque::new(),
                 input_room: None,
+                unverified: None,
             });
         }
         if catalog.plan.wanted.machines.is_empty() {
             extents.set_layout(self.layout);
+        }
+        if catalog.plan.version >= ClusterVersion::THIRD {
+            extents.absences.give_up_after = self.give_up_after;
         }
         extents.follow_plan(&catalog.plan.wanted);
         if planted("stale-file-sets-copies") {
@@ -238,6 +269,7 @@ impl Command for StoreReady {
         let store = &mut extents.stores[id.index()];
         let was_trusted = store.is_trusted();
         (store.is_checked, store.is_given_up, store.is_full) = (true, false, self.is_full);
+        extents.absences.stores.remove(&id);
         if !was_trusted {
             extents.review_all();
         }
@@ -245,6 +277,8 @@ impl Command for StoreReady {
 }
 
 /// Starts replacing the copies of a store that has been away for long. Does nothing if it is back.
+///
+/// From cluster version 3 nobody sends it, since the catalog [keeps the time](super::absences) itself.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct GiveUpOnStore(pub StoreId);
 
@@ -252,11 +286,11 @@ impl Command for GiveUpOnStore {
     type Reply = ();
 
     fn apply(self, catalog: &mut Catalog, _context: &Context) {
-        let Some(store) = catalog.extents.stores.get_mut(self.0.index()) else { return };
+        let Some(store) = catalog.extents.stores.get(self.0.index()) else { return };
         if !store.is_given_up && !store.is_ready(&catalog.sessions) {
-            reached("store-given-up");
-            store.is_given_up = true;
-            catalog.extents.stop_writes_to(self.0);
+            catalog.extents.give_up(self.0);
+            catalog.extents.absences.stores.remove(&self.0);
+            catalog.extents.review_all();
         }
     }
 }

@@ -32,7 +32,7 @@ impl Fixture {
         let mut fixture =
             Fixture { catalog: Catalog::default(), context, next_byte: (ExtentId(0), 0), pages: Vec::new() };
         fixture.context.session = fixture.join("m1", Role::Store);
-        fixture.apply(JoinAsStore { layout: extents::Layout { machines: 1, zones: 1 } });
+        fixture.apply(JoinAsStore::new(extents::Layout { machines: 1, zones: 1 }));
         fixture.apply(StoreReady { is_full: false });
         fixture.context.session = fixture.join("m1", Role::Log);
         fixture.apply(CreateTopic { name: "topic".into(), partitions, ..Default::default() }).unwrap();

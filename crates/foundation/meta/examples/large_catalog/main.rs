@@ -132,7 +132,7 @@ impl Voter<'_> {
 
     fn join(&mut self, machine: usize) -> (SessionId, StoreId) {
         let session = self.register(machine, Role::Store);
-        let store = self.execute(session, JoinAsStore { layout: LAYOUT }).expect("it has an address");
+        let store = self.execute(session, JoinAsStore::new(LAYOUT)).expect("it has an address");
         self.execute(session, StoreReady { is_full: false });
         (session, store)
     }

@@ -14,6 +14,7 @@ use weir_health::{ConnectionId, Judge, timeouts};
 use weir_runtime::faults::{planted, reached};
 use weir_runtime::tagged;
 
+use super::absences::LoggedAbsences;
 use super::background::{LongQuery, Work, outcome_of};
 use super::frozen::Frozen;
 use super::stakes::Stake;
@@ -57,6 +58,7 @@ pub(super) struct Leadership {
     /// While there is one, only what it takes to start the stores is answered.
     vouching: Option<Vouching>,
     witnesses: Witnesses,
+    absences: LoggedAbsences,
     frozen: Frozen,
     /// Those of the timeline that was last begun.
     runs: VoterRuns,
@@ -110,6 +112,7 @@ impl Leadership {
             self_judged_at_ms: None,
             vouching: Vouching::begin(catalog, &state.runs(), settings.founding_stores),
             witnesses: Witnesses::new(state.position()),
+            absences: LoggedAbsences::of(catalog),
             runs: catalog.history.timelines.runs().clone(),
             frozen: Frozen::default(),
             folders: Folders::default(),
@@ -306,6 +309,7 @@ impl Leadership {
         let is_tick_due = self.ticks.is_multiple_of(CATALOG_TICKS) || state.catalog.has_deferred_work();
         let time_passes = is_tick_due.then_some(Change::Tick);
         self.frozen.tick(state);
+        self.absences.follow(&state.catalog);
         self.judge.take_own_waits(overslept, state.replica.disk_wait());
         for change in self.judge.tick(&state.catalog, took).into_iter().chain(time_passes) {
             if let Change::Judge(verdicts) = &change {

@@ -1,5 +1,6 @@
 //! A voter's process: the sockets, the disk and the clock around a [`Voter`].
 
+mod absences;
 mod background;
 #[cfg(feature = "simulator")]
 mod editing;

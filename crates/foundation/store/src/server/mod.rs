@@ -11,6 +11,7 @@ mod repair;
 mod requests;
 mod scrub;
 mod upkeep;
+mod verify;
 
 use std::cell::{Cell, RefCell};
 use std::collections::BTreeSet;
@@ -19,7 +20,7 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use tokio::sync::Notify;
-use weir_catalog::extents::{CopyId, DutiesSince, ExtentId, JoinAsStore, Layout, News, StoreId};
+use weir_catalog::extents::{CopyId, DutiesSince, ExtentId, GIVE_UP_AFTER, JoinAsStore, Layout, News, StoreId};
 use weir_meta::{Ended, Meta};
 use weir_runtime::{Host, rpc};
 
@@ -35,9 +36,9 @@ use inventory::Inventory;
 pub struct Settings {
     /// The size of the cluster, which decides how many copies there are.
     pub layout: Layout,
-    /// How long another store may be away before its copies are replaced.
+    /// How long a store may be away before its copies are replaced. A whole zone gets forty times as long.
     pub give_up_after: Duration,
-    /// The most that this store fetches for repairs.
+    /// The most that this store fetches for repairs, and reads after its zone has been away.
     pub repair_bytes_per_second: u64,
     /// How it takes copies over from fuller stores.
     pub balancing: Balancing,
@@ -54,7 +55,7 @@ impl Settings {
     pub fn new(machines: usize, zones: usize) -> Settings {
         Settings {
             layout: Layout { machines, zones },
-            give_up_after: Duration::from_secs(15),
+            give_up_after: GIVE_UP_AFTER,
             repair_bytes_per_second: 100 << 20,
             balancing: Balancing::default(),
             scrub_bytes_per_second: 1 << 20,
@@ -113,17 +114,19 @@ struct Server {
     wake_reporter: Notify,
     wake_repairer: Notify,
     wake_remover: Notify,
+    wake_verifier: Notify,
 }
 
 async fn run(host: &Host, meta: &Meta, settings: Settings) -> Result<std::convert::Infallible, ServeError> {
     let no_address = || io::Error::other("its identity has no address to listen on");
     let address = meta.identity().address.clone().ok_or_else(no_address)?;
     let (files, used_bytes) = Files::list(host, meta.identity()).await?;
+    let join = JoinAsStore { layout: settings.layout, give_up_after: Some(settings.give_up_after) };
     let server = Rc::new(Server {
         host: host.clone(),
         meta: meta.clone(),
         settings,
-        id: meta.execute(JoinAsStore { layout: settings.layout }).await.ok_or_else(no_address)?,
+        id: meta.execute(join).await.ok_or_else(no_address)?,
         files,
         client: Store::new(host.clone(), meta.clone()),
         inventory: RefCell::default(),
@@ -134,6 +137,7 @@ async fn run(host: &Host, meta: &Meta, settings: Settings) -> Result<std::conver
         wake_reporter: Notify::new(),
         wake_repairer: Notify::new(),
         wake_remover: Notify::new(),
+        wake_verifier: Notify::new(),
     });
     if server.files.is_loss_accepted
         && let Some(duties) = meta.query(DutiesSince { store: server.id, revision: None }).await
@@ -153,6 +157,7 @@ async fn run(host: &Host, meta: &Meta, settings: Settings) -> Result<std::conver
         let _scrubber = host.spawn(server.clone().scrub());
         let _roll_call = host.spawn(server.clone().call_the_roll());
         let _remover = host.spawn(server.clone().remove_doomed());
+        let _verifier = host.spawn(server.clone().verify_returned());
         server.follow_catalog().await
     };
     tokio::select! {

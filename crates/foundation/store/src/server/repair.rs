@@ -128,6 +128,6 @@ impl Server {
 
     fn is_calm(&self) -> bool {
         let news = self.news.borrow();
-        !news.has_repairs && news.absent.is_empty()
+        !news.has_repairs && !news.has_absent && news.absent.is_empty()
     }
 }

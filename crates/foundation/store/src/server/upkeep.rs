@@ -37,6 +37,7 @@ impl Server {
             self.news.replace(news.clone());
             self.wake_reporter.notify_one();
             self.wake_repairer.notify_one();
+            self.wake_verifier.notify_one();
             if Some(news.revision) > self.inventory.borrow().revision() {
                 self.reconcile().await?;
             }
@@ -91,16 +92,23 @@ impl Server {
 
     /// Whether a copy has these blocks. If not, the catalog will be told.
     pub(super) async fn verify(&self, extent: ExtentId, copy: CopyId, range: Range<u64>) -> bool {
-        let stored = self.files.read(copy, std::iter::once(range.clone())).await;
-        let is_sound = stored.is_ok_and(|stored| blocks::are_sound(extent, range, &stored[0]));
+        let is_sound = self.has_blocks(extent, copy, range).await;
         if !is_sound && self.inventory.borrow().sound(copy).is_some() {
             self.damage.borrow_mut().insert((extent, copy));
         }
         is_sound
     }
 
+    pub(super) async fn has_blocks(&self, extent: ExtentId, copy: CopyId, range: Range<u64>) -> bool {
+        let stored = self.files.read(copy, std::iter::once(range.clone())).await;
+        stored.is_ok_and(|stored| blocks::are_sound(extent, range, &stored[0]))
+    }
+
     pub(super) async fn report_damage(&self) {
-        let damage: Vec<_> = self.damage.take().into_iter().collect();
+        self.report_damaged(self.damage.take().into_iter().collect()).await;
+    }
+
+    pub(super) async fn report_damaged(&self, damage: Vec<(ExtentId, CopyId)>) {
         for some in damage.chunks(DAMAGE_PER_COMMAND) {
             tracing::warn!(
                 "{} copies are absent, short or corrupt and will be replaced, such as {}",
@@ -130,7 +138,8 @@ impl Server {
         }
     }
 
-    /// Tells the catalog whatever it has wrong about this store, and which other stores have been away too long.
+    /// Tells the catalog whatever it has wrong about this store. Before cluster version 3, it also says which
+    /// other stores have been away too long.
     pub(super) async fn report(self: Rc<Self>) {
         // Timed by this process's own clock, so that after an outage of the whole cluster nobody is given up on at once.
         let mut deadlines = BTreeMap::<StoreId, Moment>::new();

@@ -1,5 +1,6 @@
 //! Stores, their clients and the voters together, in the simulator.
 
+mod absent_zones;
 mod balance;
 mod basics;
 mod chaos;

@@ -88,7 +88,7 @@ impl Setting {
             Context { session, index: 2, now_ms: 0, running_ms: 0 }
         };
         let (store, context) = (join(Role::Store), join(Role::Log));
-        JoinAsStore { layout: Layout { machines: 1, zones: 1 } }.apply(&mut catalog, &store);
+        JoinAsStore::new(Layout { machines: 1, zones: 1 }).apply(&mut catalog, &store);
         StoreReady { is_full: false }.apply(&mut catalog, &store);
         CreateTopic { name: "topic".into(), partitions: 1, ..Default::default() }
             .apply(&mut catalog, &context)

@@ -33,7 +33,7 @@ impl Fixture {
     fn restart(&mut self, store: usize) {
         self.change(Change::End(self.stores[store]));
         self.stores[store] = self.register(store, store, Role::Store, 0);
-        self.execute(self.stores[store], JoinAsStore { layout: Layout { machines: 5, zones: 5 } });
+        self.execute(self.stores[store], JoinAsStore::new(Layout { machines: 5, zones: 5 }));
     }
 
     /// How many extents lack a copy, and how many lack all, found by looking at each.

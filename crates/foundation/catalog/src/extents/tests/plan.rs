@@ -92,7 +92,7 @@ fn a_drained_store_is_emptied_without_a_copy_ever_missing_and_only_then_removed(
     let removed = fixture.remove(4).unwrap();
     assert_eq!(fixture.remove(4), Ok(removed), "it may be repeated, and an old roster does not bring it back");
     assert_eq!(fixture.ask(plan::Change::Undrain("4".into())), Err(Refusal::NoSuchMachine("4".into())));
-    fixture.execute(fixture.stores[4], JoinAsStore { layout: Layout { machines: 1, zones: 1 } });
+    fixture.execute(fixture.stores[4], JoinAsStore::new(Layout { machines: 1, zones: 1 }));
     assert_eq!(fixture.catalog.extents.layout, Layout { machines: 4, zones: 4 });
 }
 
@@ -188,7 +188,7 @@ fn an_added_machine_counts_for_copies_only_once_its_store_has_joined() {
     assert_eq!(fixture.ask(plan::Change::Add(twin)), Err(Refusal::NameTaken("1".into())));
 
     let store = fixture.register(1, 1, Role::Store, 0);
-    fixture.execute(store, JoinAsStore { layout: Layout::default() });
+    fixture.execute(store, JoinAsStore::new(Layout::default()));
     assert_eq!(fixture.catalog.extents.layout.copies(), 2);
 }
 

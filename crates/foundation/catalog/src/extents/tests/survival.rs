@@ -115,7 +115,7 @@ fn an_added_machine_is_a_second_broker_only_once_it_has_joined() {
     let flaw = Flaw::TooFewPlaces { role: Role::Log, promised: Survival::ZoneAndRestarts };
     assert_eq!(fixture.make(Change::Drain("1".into())), Err(Refusal::Unsafe(flaw)));
     let store = fixture.register(9, 9, Role::Store, 0);
-    fixture.execute(store, JoinAsStore { layout: Layout::default() });
+    fixture.execute(store, JoinAsStore::new(Layout::default()));
     fixture.make(Change::Drain("1".into())).unwrap();
 }
 
@@ -174,7 +174,7 @@ fn a_machine_that_was_drained_before_it_joined_is_not_counted_on() {
         fixture.make(Change::Add(machine(9, 9))).unwrap();
         fixture.make(Change::Drain("9".into())).unwrap();
         let store = fixture.register(9, 9, Role::Store, 0);
-        fixture.execute(store, JoinAsStore { layout: Layout::default() });
+        fixture.execute(store, JoinAsStore::new(Layout::default()));
         fixture.execute(store, StoreReady { is_full: false });
         fixture.write(writer);
         assert_eq!((fixture.missing_copies(), fixture.copies_on(9)), (0, 0));
@@ -188,7 +188,7 @@ fn nor_does_it_get_the_only_copy_while_a_cluster_of_one_has_no_room() {
     fixture.make(Change::Add(machine(9, 9))).unwrap();
     fixture.make(Change::Drain("9".into())).unwrap();
     let store = fixture.register(9, 9, Role::Store, 0);
-    fixture.execute(store, JoinAsStore { layout: Layout::default() });
+    fixture.execute(store, JoinAsStore::new(Layout::default()));
     fixture.execute(store, StoreReady { is_full: false });
     fixture.set_full(&[0], true);
     assert!(fixture.execute(store, AllocateExtent::default()).is_err());
@@ -199,7 +199,7 @@ fn a_second_machine_that_has_joined_cannot_be_drained_though_it_has_no_copy_yet(
     let mut fixture = founded(1, 1, 1);
     fixture.make(Change::Add(machine(9, 9))).unwrap();
     let store = fixture.register(9, 9, Role::Store, 0);
-    fixture.execute(store, JoinAsStore { layout: Layout::default() });
+    fixture.execute(store, JoinAsStore::new(Layout::default()));
     assert!(matches!(fixture.make(Change::Drain("9".into())), Err(Refusal::TooFewStores { left: 1, needed: 2 })));
 }
 
