@@ -1,4 +1,4 @@
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -20,9 +20,10 @@ use super::frozen::Frozen;
 use super::stakes::Stake;
 use super::voter::{Call, Responder, State, respond};
 use super::vouching::Vouching;
+use super::watches::Watches;
 use super::witnesses::Witnesses;
 use super::{Settings, replay};
-use crate::protocol::{Ask, LONGEST_WATCH, Reply, Urgency, digest, encode};
+use crate::protocol::{Ask, LONGEST_WATCH, Reply, Urgency, encode};
 
 /// How often the catalog is told that time passes.
 const CATALOG_TICKS: u64 = 20;
@@ -33,8 +34,6 @@ const NEEDED_SUSPECT_TICKS: u64 = 200;
 /// A leader that has found itself slow tries for this long to have that committed, so that its successor knows at once.
 const LAST_WORD_MS: u64 = 400;
 const _: () = assert!(TICK.as_millis() == timeouts::TICK.as_millis(), "the judge ticks with the voter");
-/// Callers do not say when they give a watch up, so a connection's oldest make room for its newest.
-const MOST_WATCHES: usize = 64;
 
 /// All that a voter keeps while it leads, in one term. The requests that it holds are bounded by connection.
 pub(super) struct Leadership {
@@ -47,9 +46,7 @@ pub(super) struct Leadership {
     /// One round is under way at a time. Reads that come meanwhile share the next.
     round: Option<Round>,
     next_reads: Vec<Read>,
-    watches: BTreeMap<ConnectionId, VecDeque<Watch>>,
-    /// No watch is due while this index is the last that was applied, until this tick.
-    quiet_watches: (u64, u64),
+    watches: Watches,
     judge: Judge,
     machine: String,
     ticked_at_ms: i64,
@@ -83,16 +80,6 @@ enum Read {
     Doubt(Position, Responder),
 }
 
-struct Watch {
-    query: InJob<AnyQuery>,
-    stake: Stake,
-    unlike: u128,
-    responder: Responder,
-    expires_at_tick: u64,
-    checked_at_index: u64,
-    check_from_tick: u64,
-}
-
 impl Leadership {
     pub fn new(term: u64, state: &mut State, settings: &Settings, now_ms: i64) -> Leadership {
         let catalog = &state.catalog;
@@ -104,8 +91,7 @@ impl Leadership {
             proposals: BTreeMap::new(),
             round: None,
             next_reads: Vec::new(),
-            watches: BTreeMap::new(),
-            quiet_watches: (0, 0),
+            watches: Watches::default(),
             judge: Judge::new(catalog, &settings.machine),
             machine: settings.machine.clone(),
             ticked_at_ms: now_ms,
@@ -253,17 +239,7 @@ impl Leadership {
             Ask::Piece(frozen_at, id) => self.frozen.answer(state, frozen_at, PieceId::Plain(id), responder),
             Ask::RunPiece(frozen_at, id) => self.frozen.answer(state, frozen_at, PieceId::Runs(id), responder),
             Ask::Watch { unlike } => {
-                let Ok(query) = tagged::decode::<InJob<AnyQuery>>(&payload) else { return };
-                let stake = Stake::of_query(&query.1, caller.session.is_some());
-                let expires_at_tick = self.ticks + WATCH_TICKS;
-                let watch =
-                    Watch { query, stake, unlike, responder, expires_at_tick, checked_at_index: 0, check_from_tick: 0 };
-                let watches = self.watches.entry(connection).or_default();
-                watches.push_back(watch);
-                self.quiet_watches = (0, 0);
-                if let Some(oldest) = (watches.len() > MOST_WATCHES).then(|| watches.pop_front()).flatten() {
-                    respond(oldest.responder, state.position(), Outcome::Done);
-                }
+                self.watches.add(state, connection, caller.session.is_some(), &payload, unlike, responder);
             }
         }
     }
@@ -289,7 +265,7 @@ impl Leadership {
     }
 
     pub fn disconnected(&mut self, connection: ConnectionId) {
-        self.watches.remove(&connection);
+        self.watches.disconnected(connection);
         self.judge.disconnected(connection);
     }
 
@@ -378,24 +354,10 @@ impl Leadership {
     /// Answers the reads and the watches that can be answered.
     pub fn answer(&mut self, state: &mut State) {
         self.answer_reads(state);
-        if self.quiet_watches.0 < state.applied || self.quiet_watches.1 <= self.ticks {
-            self.answer_watches(state);
-        }
-        self.witnesses.settle(&state.catalog, state.position());
-    }
-
-    fn answer_watches(&mut self, state: &State) {
-        let is_due = |watch: &Watch| watch.due_tick(state) <= self.ticks;
-        let mut answers = Vec::new();
-        for watches in self.watches.values_mut().filter(|watches| watches.iter().any(is_due)) {
-            let check = |watch| if is_due(&watch) { watch.check(state, self.ticks, &mut answers) } else { Some(watch) };
-            *watches = std::mem::take(watches).into_iter().filter_map(check).collect();
-        }
-        for (stake, responder, outcome) in answers {
+        for (stake, responder, outcome) in self.watches.take_answers(state, self.ticks) {
             self.tell(stake, responder, state.position(), outcome);
         }
-        let next_due = self.watches.values().flatten().map(|watch| watch.due_tick(state)).min();
-        self.quiet_watches = (state.applied, next_due.unwrap_or(u64::MAX));
+        self.witnesses.settle(&state.catalog, state.position());
     }
 
     fn answer_reads(&mut self, state: &mut State) {
@@ -423,32 +385,5 @@ impl Leadership {
                 }
             }
         }
-    }
-}
-
-impl Watch {
-    fn due_tick(&self, state: &State) -> u64 {
-        if self.checked_at_index < state.applied { self.check_from_tick } else { self.expires_at_tick }
-    }
-
-    /// Adds to `answers`, or gives the watch back.
-    fn check(self, state: &State, tick: u64, answers: &mut Vec<(Stake, Responder, Outcome)>) -> Option<Watch> {
-        let answer = match self.query.answer(&state.catalog) {
-            Ok(answer) => answer,
-            Err(missing) => {
-                answers.push((self.stake, self.responder, Outcome::NoSuchJob(missing)));
-                return None;
-            }
-        };
-        if digest(&answer) != self.unlike {
-            answers.push((self.stake, self.responder, Outcome::Replied(answer.into())));
-        } else if self.expires_at_tick <= tick {
-            answers.push((self.stake, self.responder, Outcome::Done));
-        } else {
-            // A new watch hears of the first change at once.
-            let check_from_tick = if self.checked_at_index == 0 { tick } else { tick + 1 };
-            return Some(Watch { checked_at_index: state.applied, check_from_tick, ..self });
-        }
-        None
     }
 }

@@ -15,6 +15,7 @@ mod stakes;
 mod succession;
 mod voter;
 mod vouching;
+mod watches;
 mod witnesses;
 
 use std::cell::{Cell, RefCell};
