@@ -39,7 +39,7 @@ In one of about 20 priced runs, the log's flushes crossed zones with 25.9 bytes 
 Placement did prefer the writer's zone. But after one write that lags by 50 ms a store is passed over for 15 s, and the extent that was opened meanwhile was used for up to ten minutes. With one store in a zone, it had no copy there.
 We showed this cause in the simulator, and did not catch it in a real run.
 
-Keeping a copy there whatever happens would let one slow disk set the pace. So such an extent is left after 16 s, and after ever longer times while the zone has no store to offer. A repair or a move still takes no account of who wrote an extent.
+Keeping a copy there whatever happens would let one slow disk set the pace. So such an extent is left after 16 s, and after ever longer times while the zone's stores stay unfit. The catalog tells the writer which extents those are. At first the writer looked for itself, and the test of its connections showed that one in a zone without stores then left extents for nothing. A repair or a move still takes no account of who wrote an extent.
 
 ## Where it meets other features
 

@@ -19,6 +19,9 @@ pub struct Location {
     /// The object that has taken their place, if the extent is offloaded.
     #[serde(default)]
     pub object: Option<ExtentId>,
+    /// Tells the writer of a new extent that it has no copy in the writer's zone, though that has stores.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub is_far: bool,
 }
 
 /// One copy, and how to reach it.
@@ -52,7 +55,7 @@ impl Extents {
         };
         let replicas = extent.copies.iter().filter(|copy| copy.state != CopyState::Wanted).map(replica).collect();
         let object = self.offloads.objects.get(&id).copied();
-        Some(Location { extent: id, sealed_bytes: extent.sealed_bytes(), replicas, object })
+        Some(Location { extent: id, sealed_bytes: extent.sealed_bytes(), replicas, object, is_far: false })
     }
 }
 

@@ -3,6 +3,7 @@
 use serde::{Deserialize, Serialize};
 
 use super::{CopyId, CopyState, Extent, ExtentId, Location, Refusal, Span, StoreId};
+use crate::sessions::Role;
 use crate::{Catalog, Command, Context};
 
 /// Opens an extent, which the sender's session then holds.
@@ -49,7 +50,19 @@ impl Command for AllocateExtent {
             extents.add_copy(id, store, CopyState::Sound);
         }
         extents.review(id);
-        Ok(extents.locate(sessions, id).expect("the extent was just made"))
+        let location = extents.locate(sessions, id).expect("the extent was just made");
+        let is_far = catalog.sessions.get(context.session).is_some_and(|writer| {
+            location.replicas.iter().all(|replica| replica.zone != writer.zone) && catalog.has_store_in(&writer.zone)
+        });
+        Ok(Location { is_far, ..location })
+    }
+}
+
+impl Catalog {
+    /// One that has yet to join counts, since a writer may start before it.
+    fn has_store_in(&self, zone: &str) -> bool {
+        self.extents.each_store().any(|(id, store)| store.zone == zone && self.extents.stays(id))
+            || self.machines_serving_as(Role::Store).any(|machine| machine.zone == zone)
     }
 }
 

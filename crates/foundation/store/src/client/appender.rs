@@ -8,9 +8,9 @@ use std::time::Duration;
 use bytes::Bytes;
 use tokio::sync::{Mutex, oneshot};
 use weir_catalog::extents::{AllocateExtent, BLOCK_BYTES, ConfirmSpan, ExtentId, Span, StoreId, TooFewStores};
-use weir_health::timeouts::PING;
+use weir_health::timeouts::{MEMORY, PING};
 use weir_runtime::faults::{crash_point, planted, reached};
-use weir_runtime::{Backoff, Task};
+use weir_runtime::{Backoff, Moment, Task};
 
 use super::directory::Copies;
 use super::open_extent::OpenExtent;
@@ -19,6 +19,8 @@ use super::{Hold, Store};
 use crate::{Bucket, Haste};
 
 const RETRIES: Backoff = Backoff::new(Duration::from_millis(10), Duration::from_secs(1));
+/// The least age at which an extent is left for having no copy in its writer's zone. A store that lagged is forgiven by then.
+const FAR_AGE: Duration = MEMORY.saturating_add(PING);
 
 /// Writes to one extent at a time, and moves to a new one when a copy fails or lags, and at a size or an age.
 ///
@@ -34,6 +36,8 @@ pub struct Appender {
     /// Empty during a write, so that a failed or cancelled write leaves no extent to go on with.
     open: Rc<RefCell<Option<OpenExtent>>>,
     abandoned: Cell<Option<ExtentId>>,
+    /// When it last wrote to an extent that was not [far](Copies::is_far).
+    near_at: Cell<Moment>,
 }
 
 /// When an [`Appender`] moves to a new extent. No write is split between two.
@@ -63,7 +67,8 @@ pub struct Written {
 impl Appender {
     pub(super) fn new(store: Store, options: AppenderOptions) -> Appender {
         let (haste, is_for_ledger, turn, open, abandoned) = Default::default();
-        Appender { store, options, haste, is_for_ledger, turn, open, abandoned }
+        let near_at = Cell::new(store.host.now());
+        Appender { store, options, haste, is_for_ledger, turn, open, abandoned, near_at }
     }
 
     /// Makes an object of each write that is large enough, for as long as the process has a bucket that takes those in
@@ -190,6 +195,9 @@ impl Appender {
     }
 
     fn keep_unless_done(&self, extent: OpenExtent) {
+        if !extent.copies.is_far {
+            self.near_at.set(self.store.host.now());
+        }
         let is_full = extent.blocks * BLOCK_BYTES >= self.options.roll_bytes;
         if !is_full && !extent.is_old.get() && self.abandoned.get() != Some(extent.hold.extent()) {
             self.open.replace(Some(extent));
@@ -222,12 +230,20 @@ impl Appender {
         let (chosen_at, dislike) = (self.store.host.now(), self.store.directory.stores_where(Peer::is_disliked));
         let (hold, copies) = allocate_in_background(self.store.clone(), AllocateExtent { avoid, dislike }).await?;
         let is_old = Rc::new(Cell::new(false));
-        Ok(OpenExtent { hold, copies, chosen_at, blocks: 0, _aging: self.age(is_old.clone()), is_old })
+        let _aging = self.age(self.lifetime(&copies), is_old.clone());
+        Ok(OpenExtent { hold, copies, chosen_at, blocks: 0, _aging, is_old })
+    }
+
+    /// With no copy in the writer's zone, one more crosses zones, and so does every read. So such an extent is soon left,
+    /// though ever less soon while the zone's stores stay unfit.
+    fn lifetime(&self, copies: &Copies) -> Duration {
+        let limit = if copies.is_far { FAR_AGE.max(self.store.host.now() - self.near_at.get()) } else { Duration::MAX };
+        limit.min(self.options.roll_age)
     }
 
     /// Lets go of the extent when it is old, or an idle appender would keep it from deletion for ever.
-    fn age(&self, is_old: Rc<Cell<bool>>) -> Task {
-        let (open, aged) = (Rc::downgrade(&self.open), self.store.host.sleep(self.options.roll_age));
+    fn age(&self, lifetime: Duration, is_old: Rc<Cell<bool>>) -> Task {
+        let (open, aged) = (Rc::downgrade(&self.open), self.store.host.sleep(lifetime));
         self.store.host.spawn(async move {
             aged.await;
             is_old.set(true);

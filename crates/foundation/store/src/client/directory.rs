@@ -33,6 +33,8 @@ pub(super) struct Copies {
     pub(super) object: Option<ExtentId>,
     /// Best first. Always reading the same copy keeps the other stores' caches free for other extents.
     pub(super) sources: Vec<Source>,
+    /// See [`Location::is_far`].
+    pub(super) is_far: bool,
 }
 
 pub(super) struct Source {
@@ -68,7 +70,10 @@ impl Directory {
         found
     }
 
-    pub(super) fn learn(&self, Location { extent, sealed_bytes, mut replicas, object }: Location) -> Rc<Copies> {
+    pub(super) fn learn(
+        &self,
+        Location { extent, sealed_bytes, mut replicas, object, is_far }: Location,
+    ) -> Rc<Copies> {
         if self.meta.crowd().is_large() && !replicas.is_empty() {
             // Most of what a crowd reads is each member's own. The rest, like broadcast state, they all want at once.
             let first = self.meta.session().0 as usize % replicas.len();
@@ -77,7 +82,7 @@ impl Directory {
         let own = self.meta.identity();
         replicas.sort_by_key(|replica| (replica.is_doubtful, replica.machine != own.machine, replica.zone != own.zone));
         let sources = replicas.into_iter().map(|replica| self.source(replica)).collect();
-        let copies = Rc::new(Copies { sealed_bytes, object, sources });
+        let copies = Rc::new(Copies { sealed_bytes, object, sources, is_far });
         let mut extents = self.extents.borrow_mut();
         if extents.len() == MOST_EXTENTS {
             extents.pop_first();

@@ -61,6 +61,24 @@ async fn pass_over(simulation: Simulation) {
 }
 
 #[test]
+fn a_writer_soon_returns_to_the_store_of_its_zone_after_that_has_lagged_once() {
+    check_seeds(0..10, async |simulation| {
+        let (cluster, own, store, _) = start(&simulation).await;
+        let appender = store.appender(AppenderOptions::default());
+        let is_near = async || {
+            let written = appender.write(pattern(1, 100)).await;
+            replicas(&cluster, written.span.extent).await.iter().any(|replica| replica.machine == own.name())
+        };
+        assert!(is_near().await);
+        own.process("store").pause();
+        assert!(!is_near().await);
+        own.process("store").resume();
+        simulation.sleep(20 * SECOND).await;
+        assert!(is_near().await);
+    });
+}
+
+#[test]
 fn suspects_are_read_if_the_only_fit_copy_is_out_of_reach() {
     check_seeds(0..4, read_from_suspects);
     assert_caught("reader-never-hedges-to-suspects", "ten reads", read_from_suspects);
