@@ -25,7 +25,7 @@ use crate::{Crowd, Identity, VoterStatus};
 
 /// After a request has waited this long, the other voters are asked whether one of them has taken over.
 const SUSPICION: Duration = Duration::from_millis(400);
-/// After a watch without a session has heard nothing for this long, it makes sure that it is asking the leader.
+/// This often, watches without a session make sure that they are asking the leader.
 const QUIET_WATCH: Duration = Duration::from_secs(10);
 /// Witnesses that take longer than this hold up all work.
 const SLOW_WITNESSES: Duration = Duration::from_secs(2);
@@ -51,6 +51,8 @@ pub struct Voters {
     leader_moved: Notify,
     /// Held by the one request that searches on behalf of all.
     searching: Mutex<()>,
+    /// When a watch without a session last made sure of the leader, on behalf of all.
+    checked_at: Cell<Moment>,
     /// How long the leader's last two answers took, watches aside.
     answer_times: Cell<[Duration; 2]>,
     pub(crate) seen: Cell<Position>,
@@ -82,6 +84,7 @@ impl Voters {
             leader: Cell::new(0),
             leader_moved: Notify::new(),
             searching: Mutex::new(()),
+            checked_at: Cell::new(host.now()),
             answer_times: Cell::default(),
             seen: Cell::default(),
             version: Cell::default(),
@@ -204,16 +207,33 @@ impl Voters {
     pub async fn watch<Q: Query>(&self, query: Q, unlike: &Q::Reply) -> Result<Q::Reply, Rewound> {
         let (mut known, query) = (Known::new(unlike), encode(&query.into()));
         loop {
-            match self.host.timeout(QUIET_WATCH, self.ask(None, known.ask(), query.clone())).await {
-                Ok(Outcome::Halted(rewound)) => return Err(rewound),
-                Ok(Outcome::Done) => self.host.sleep(weir_consensus::TICK).await,
-                Ok(outcome) => {
+            let outcome = tokio::select! {
+                biased;
+                outcome = self.ask(None, known.ask(), query.clone()) => outcome,
+                rewound = self.keep_checking_leader(&query) => Outcome::Halted(rewound),
+            };
+            match outcome {
+                Outcome::Halted(rewound) => return Err(rewound),
+                Outcome::Done => self.host.sleep(weir_consensus::TICK).await,
+                outcome => {
                     if let Some(news) = known.news_in(outcome) {
                         return Ok(news);
                     }
                 }
-                // A watch would wait most of a minute for each silent voter. A query finds the leader at once.
-                Err(_) => _ = self.ask(None, Ask::Query, query.clone()).await,
+            }
+        }
+    }
+
+    /// A watch would wait most of a minute for each silent voter. A query finds the leader at once, and all watches follow.
+    async fn keep_checking_leader(&self, query: &Bytes) -> Rewound {
+        loop {
+            let last = self.checked_at.get();
+            self.host.sleep_until(last + QUIET_WATCH).await;
+            if self.checked_at.get() == last {
+                self.checked_at.set(self.host.now());
+                if let Outcome::Halted(rewound) = self.ask(None, Ask::Query, query.clone()).await {
+                    return rewound;
+                }
             }
         }
     }
