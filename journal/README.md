@@ -12,6 +12,8 @@ ones to quote.
 | [metadata](metadata.md) | one Raft group, and commands that apply exactly once |
 | [boot-gate](boot-gate.md) | voters that come back with an old or an empty disk |
 | [old-disks](old-disks.md) | when most of them do: timelines, and stores that vouch for the catalog |
+| [jury](jury.md) | a few witnesses in each zone, and watches that cost the leader little |
+| [absent-zones](absent-zones.md) | who gives up on a store, waiting for a zone, and a copy in the writer's zone |
 | [careless-operator](careless-operator.md) | an operator's mistakes, made on purpose: wrong files, deleted files, old disks and absurd settings |
 | [extents](extents.md) | bulk storage, and what a byte costs |
 | [slow-copies](slow-copies.md) | moving away from a slow store, hedging, and repairs that make no queue |

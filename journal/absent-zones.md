@@ -33,6 +33,18 @@ Had it become ready only after that, it could take no writes for minutes or hour
 
 A single machine that returns is not read through. Its reboot would otherwise keep a cluster of large disks from being whole for hours.
 
+## What it gains
+
+A zone of five machines among 25, as processes, was silent for 35 s under load. It held 61 MB. Every bill was right in both runs.
+
+| | before | after |
+| --- | --- | --- |
+| commands that gave up on a store | 95 | 0 |
+| MB a second written, from 15 to 20 s | 28 | 3, as without a fault |
+| `missing_copies` from then until the return | 0 | 36 |
+| what the zone had after its return | 1 MB | 60 MB |
+| whole again after the return | at once | within 15 s |
+
 ## A copy in the writer's zone
 
 In one of about 20 priced runs, the log's flushes crossed zones with 25.9 bytes a reading in place of 20.7. That is what one of two writers adds if it sends three copies away in place of two.
