@@ -42,7 +42,10 @@ The job stays on a machine whose network or processor is slow, and leaves it jus
   Until a generation has been on time once, only lag above its earlier peak counts, and none during five times that cost.
 - **With long intervals the job does not wait for two.** At 10 s that alone would be all the lag that is promised. It waits for one interval and 3 s.
 
-In the simulator, links that are 60 ms longer bring a verdict. With 10 s checkpoints that now costs no generation, and with 1 s one planned change. Both used to cost a recovery.
+In the simulator, links that are 60 ms longer bring a verdict. With 10 s checkpoints that now costs no generation, and with 1 s one planned change. Before, any such verdict cost a recovery.
+
+Waiting for a commit has a price where the verdict is right. Over 24 cases of delay and narrow links on five machines, with seed 0, the worst lag was 7.2 s where it had been 8.6 s, and most cases moved by under 0.7 s.
+But with 150 ms of delay it rose from 3.1 to 5.2 s on the coordinator's machine, and from 3.9 to 5.4 s on the leader's.
 
 ## What is left
 
