@@ -17,10 +17,7 @@ pub(super) async fn begin<'a>(
 ) -> Result<Answer<'a>> {
     let (manifest, contents) = parcel::open(broker, request)?;
     let deadline = broker.host.now() + Duration::from_millis(request.timeout_ms.max(0) as u64);
-    let (bytes, mut reader) = (contents.len(), broker.take_reader());
-    let batches = manifest.unpack(contents, &mut reader)?;
-    reader.close();
-    broker.spare_reader.set(Some(reader));
+    let (bytes, batches) = (contents.len(), manifest.unpack(broker, contents).await?);
     let (count, own_bytes) = (batches.len(), batches.iter().map(|it| it.storable.own_bytes()).sum::<usize>());
     guest.allowance.charge(bytes + own_bytes);
     broker.meta.vitals().carry(bytes);

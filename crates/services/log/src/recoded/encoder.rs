@@ -127,11 +127,11 @@ impl Encoder {
         self.partitions.borrow_mut().remove(&partition);
     }
 
-    /// If there is no room for the keys, the partition rests instead.
-    pub(super) fn install(&self, partition: PartitionId, held: HeldKeys, now: Moment) {
+    /// If there is no room for the keys, the partition rests instead. Those that it relays leave half for those that it leads.
+    pub(super) fn install(&self, partition: PartitionId, held: HeldKeys, is_led: bool, now: Moment) {
         self.forget(partition);
         let key_bytes = held.keys.dictionary.key_bytes();
-        let slot = match key_bytes <= self.spare_bytes() {
+        let slot = match key_bytes + if is_led { 0 } else { BROKER_KEY_BYTES / 2 } <= self.spare_bytes() {
             true => Slot { keys: Some(Arc::new(Mutex::new(held))), key_bytes, used_at: now, ..Slot::default() },
             false => Slot { rests_until: now + REST, ..Slot::default() },
         };

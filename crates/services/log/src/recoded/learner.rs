@@ -86,7 +86,7 @@ async fn adopt(broker: &Broker, id: PartitionId, stored: &StoredDictionary, is_o
     }
     let mut keys = broker.host.compute(move || Keys::new(parts, 0)).await?;
     keys.dictionary.use_only(&keys.parts);
-    broker.encoder.install(id, HeldKeys { keys, spans }, broker.host.now());
+    broker.encoder.install(id, HeldKeys { keys, spans }, broker.view.borrow().leads(id), broker.host.now());
     Ok(())
 }
 

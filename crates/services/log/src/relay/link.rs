@@ -67,6 +67,7 @@ impl Link {
         self.sent.take().into_iter().flat_map(|(_, batches)| batches).for_each(|it| land(&broker, it, Fate::Unknown));
         if has_failed {
             tracing::debug!(leader = %self.leader.address, ?outcome, "a relay has failed");
+            broker.relay.plain_until.set(broker.host.now() + 2 * PATIENCE);
             broker.relay.failed_in.set(Some(broker.view.borrow().layout.version));
             _ = broker.host.timeout(RETRY_PAUSE, self.leaders_end(&broker)).await;
         }
@@ -126,7 +127,7 @@ impl Link {
                 }
                 () = host.sleep_until(give_up_at), if oldest.is_some() => bail!("the leader is silent"),
                 () = self.wait_for_unsent() => {
-                    let request = self.next_request(broker);
+                    let request = self.next_request(broker).await;
                     host.timeout(PATIENCE, connection.send_in(VERSION, &request)).await??;
                     host.yield_now().await;
                 }
@@ -141,7 +142,7 @@ impl Link {
         }
     }
 
-    fn next_request(&self, broker: &Broker) -> ProduceRequest {
+    async fn next_request(&self, broker: &Broker) -> ProduceRequest {
         reached("log-relays");
         let (mut batches, mut bytes, mut haste) = (Vec::new(), 0, Haste::OnBeat);
         let has_room = |count, bytes| count == 0 || count < MOST_BATCHES && bytes <= MOST_BYTES;
@@ -152,13 +153,16 @@ impl Link {
             batches.push(pending);
         }
         let request = if broker.meta.version() >= ClusterVersion::THIRD {
-            parcel::request(broker, self.user, &batches, haste)
+            let draft = parcel::Draft::new(broker, self.user, &batches, haste);
+            self.sent.borrow_mut().push_back((broker.host.now(), batches));
+            draft.into_request(broker).await
         } else {
             let is_deleted = |it: &mut Pending| broker.view.borrow().layout.name_of(it.batch.partition).is_none();
             batches.extract_if(.., is_deleted).for_each(|it| self.land(broker, it, Fate::NotLeader));
-            plain::request(broker, self.user, &batches)
+            let request = plain::request(broker, self.user, &batches);
+            self.sent.borrow_mut().push_back((broker.host.now(), batches));
+            request
         };
-        self.sent.borrow_mut().push_back((broker.host.now(), batches));
         request.with_acks(-1).with_timeout_ms(PATIENCE.as_millis() as i32 * 4 / 5)
     }
 

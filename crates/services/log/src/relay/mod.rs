@@ -22,7 +22,7 @@ use std::{rc::Rc, time::Duration};
 use tokio::sync::Notify;
 use weir_catalog::log::{self, PartitionId, UserId};
 use weir_kafka::Coder;
-use weir_runtime::{faults::planted, version::ClusterVersion};
+use weir_runtime::{Moment, faults::planted, version::ClusterVersion};
 
 use self::link::Link;
 use crate::broker::Broker;
@@ -47,6 +47,8 @@ pub(crate) struct Relay {
     coder: RefCell<Coder>,
     /// The version of the layout in which a leader last failed to answer. Until the next, clients are sent to the leaders.
     failed_in: Cell<Option<u64>>,
+    /// Parcels go without dictionaries until then, since a leader may have failed to read one.
+    plain_until: Cell<Moment>,
     /// Whether a leader that has failed is being tried again.
     is_probing: Cell<bool>,
 }

@@ -11,6 +11,7 @@ use crate::recoding::{request, settle};
 use crate::rewriting::{Sent, pass, read, survivors};
 use crate::topics::{commit, configure};
 use crate::world::*;
+use crate::zones::{connect_in, other_than_leader};
 
 const METERS: usize = 3_000;
 const WITH_DICTIONARY: &str = "log-codes-flush-with-dictionary";
@@ -242,5 +243,29 @@ fn no_flush_is_coded_until_the_version_has_been_raised() {
         let (world, mut sent) = (World::start_at_first_version(&simulation).await, Vec::new());
         flush(&world, &mut sent, 10, METERS).await;
         assert_eq!(simulation.times_reached("log-codes-flush") + simulation.times_reached(WITH_DICTIONARY), 0);
+    });
+}
+
+#[test]
+fn a_relay_codes_with_the_leaders_dictionary_and_goes_on_when_that_has_expired() {
+    check_seeds(0..4, async |simulation| {
+        let (world, mut sent) = (start(&simulation, 60_000, u64::MAX, |_| {}).await, Vec::new());
+        let zone = other_than_leader(&world).await;
+        let (mut near, mut next) = (connect_in(&world, &zone).await, world.new_producer().await);
+        for round in 0..2 {
+            let (first, coded) = (sent.len(), simulation.times_reached("log-relays-with-dictionary"));
+            for _ in 0..20 {
+                let request = request(readings(&simulation, &mut sent, 1_000, METERS), Compression::Lz4, Some(next));
+                for _ in 0..2 {
+                    assert_eq!(write(&mut near, request.clone()).await, Ok(next.first.into()));
+                }
+                next = next.after(1_000);
+                simulation.sleep(seconds(1)).await;
+            }
+            assert!(simulation.times_reached("log-relays-with-dictionary") >= coded + 10, "in round {round}");
+            let values = sent[first..].iter().map(|(.., value)| String::from_utf8(value.clone().unwrap()).unwrap());
+            assert_eq!(world.read(0, first as i64, Default::default()).await.unwrap(), Vec::from_iter(values));
+            simulation.sleep(seconds(400)).await;
+        }
     });
 }

@@ -19,7 +19,7 @@ fn client_in(world: &World, zone: &str) -> Client {
     world.client.clone().named(format!("meters,weir_zone={zone}"), |_, _| {})
 }
 
-async fn connect_in(world: &World, zone: &str) -> Connection {
+pub async fn connect_in(world: &World, zone: &str) -> Connection {
     client_in(world, zone).connect(&world.simulation.machine(zone).address(SimulatedBrokers::PORT)).await.unwrap()
 }
 
@@ -86,7 +86,7 @@ fn batches_of_any_size_and_codec_arrive_whole_and_their_retries_add_nothing_by_e
     });
 }
 
-async fn other_than_leader(world: &World) -> String {
+pub async fn other_than_leader(world: &World) -> String {
     let leader = world.leader().await;
     world.cluster.machines.iter().rfind(|it| it.name() != leader.name()).unwrap().name().to_owned()
 }
