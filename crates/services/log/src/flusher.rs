@@ -1,7 +1,7 @@
 //! Gives staged batches their fates and makes the new ones durable, one flush at a time, which keeps them in order.
 
 use std::collections::BTreeMap;
-use std::{ops::Range, pin::pin, rc::Rc, time::Duration};
+use std::{cmp::Reverse, ops::Range, pin::pin, rc::Rc, time::Duration};
 
 use bytes::Bytes;
 use futures::future::select;
@@ -13,7 +13,7 @@ use weir_runtime::faults::{crash_point, planted, reached};
 use weir_store::{Appender, Written};
 
 use crate::sequencer::{self, Draft, Fate, Misses, Sequencer};
-use crate::staging::Pending;
+use crate::staging::{Haste, Pending};
 use crate::{
     broker::Broker,
     chunk::{Chunk, Finished},
@@ -61,6 +61,13 @@ pub(crate) async fn run(broker: Rc<Broker>) {
         for pending in staging.take().into_iter().flat_map(|request| request.into_pending(began)) {
             waiting.entry(pending.batch.partition).or_default().push(pending);
         }
+        // Some of a crowd's sequence numbers are always being read, and each flush for those would find more to read.
+        let is_crowded = waiting.values().map(Vec::len).sum::<usize>() >= settings.crowd_connections;
+        staging.leftovers_haste.set(if is_crowded {
+            Haste::Paced(Reverse(cadence.period() / 2))
+        } else {
+            Haste::Urgent
+        });
         let max_record_bytes = broker.view.borrow().layout.limits.max_record_bytes;
         let decisions = decide(&broker, &mut waiting, max_record_bytes);
         if decisions.is_empty() {

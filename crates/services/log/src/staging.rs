@@ -47,6 +47,8 @@ pub(crate) struct Staging {
     haste: Cell<Haste>,
     /// Whether the flusher has batches that it could not yet decide on.
     pub has_leftovers: Cell<bool>,
+    /// How soon those get a flush, once they may be ready.
+    pub leftovers_haste: Cell<Haste>,
     /// Wakes the flusher.
     changed: Notify,
     /// Wakes those who wait for room: one request of each user at most.
@@ -122,6 +124,7 @@ impl Staging {
             bytes,
             haste,
             has_leftovers,
+            leftovers_haste: Cell::new(Haste::Urgent),
             changed,
             drained,
             flushing_since,
@@ -173,7 +176,7 @@ impl Staging {
     /// Starts a flush, if the flusher has leftovers. They may now be ready.
     pub fn wake_for_leftovers(&self) {
         if self.has_leftovers.get() {
-            self.haste.set(Haste::Urgent);
+            self.haste.update(|haste| haste.max(self.leftovers_haste.get()));
             self.changed.notify_waiters();
         }
     }
