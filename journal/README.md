@@ -174,5 +174,7 @@ ones to quote.
 | [third-pass](third-pass.md) | a tenth off the workers, and why the floor is still far |
 | [cost-of-servers](cost-of-servers.md) | the same for brokers, stores and voters |
 | [figures-before-0.1.0](figures-before-0.1.0.md) | earlier builds beside Flink, on 45 machines, and with 1,000 workers |
+| [bytes-in-their-zone](bytes-in-their-zone.md) | a broker in the producer's zone that relays columns, and leaders that follow their readers |
+| [proxy-in-front](proxy-in-front.md) | advertised addresses, and a health check that follows the verdict |
 | [zones](zones.md) | what must cross a zone, and what need not |
 | [nexmark](nexmark.md) | jobs that are not billing, an oracle in SQL, and a fair Flink |
