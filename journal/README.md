@@ -95,6 +95,7 @@ ones to quote.
 | [time-in-pages](time-in-pages.md) | windows, timers and expiry on tables that leave memory |
 | [order-of-keys](order-of-keys.md) | which of a primary key's records is the later, across partitions and with no clock |
 | [short-lag](short-lag.md) | overlapping checkpoints, and the time between barriers |
+| [series-of-a-checkpoint](series-of-a-checkpoint.md) | which replies wait for witnesses, fewer hastened barriers, and merges that yield |
 | **Is it right?** | |
 | [verifier](verifier.md) | a second checker, which shares no code with the job |
 | [checks-that-can-fail](checks-that-can-fail.md) | deleted syncs, missing copies, planted bugs and mutants |

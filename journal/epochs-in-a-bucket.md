@@ -22,6 +22,9 @@ A record waits up to one interval for its barrier, and two are promised. So the 
 After one late write a process avoids the bucket, so only that one epoch pays. It comes back once a small object has been taken in time.
 The late upload goes on meanwhile. A bucket that is full would otherwise pass the trial, and the status would show no error.
 
+At first every late write led to a listing and a trial. Behind the slow bucket, on a computer at a load of 110 to 140, about 40 of 290 writes came late, and with the epochs that then avoided the bucket, 13 of 40 bytes a reading still crossed zones.
+So an upload that ends within twice its timeout is excused, unless the one before was late too.
+
 **A PUT costs as much as sending 125 kB to two other zones,** so smaller writes go to the stores.
 
 ## Reading back belongs to the write
@@ -36,7 +39,7 @@ Before the decision it still reads from any object of the manifest that nobody h
 ## Signs of a copy or a rollback
 
 Voters with old disks are found out by objects that they have never named, and each object that they name hides one such sign.
-So a process names none until it has listed the bucket, and lists again after each late write. If the coordinator then finds a sign, it completes no checkpoint.
+So a process names none until it has listed the bucket, and lists again after each late write that is not excused. If the coordinator then finds a sign, it completes no checkpoint.
 
 A recovery does without the listing only if the bucket has answered since most voters last restarted. Going on after the 40 s for which producers wait would have reused epochs that are not reused today.
 

@@ -255,6 +255,10 @@ impl Sink for Tables {
         true
     }
 
+    fn commits_in_catalog(&self) -> bool {
+        true
+    }
+
     fn buffered_bytes(&self) -> u64 {
         self.buffers.borrow().iter().map(|table| table.bytes() as u64).sum()
     }

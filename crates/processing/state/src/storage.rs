@@ -58,8 +58,9 @@ impl Files for Store {
         Store::read_many(self, spans).await.map_err(|error| StateError::Unreadable(error.to_string()))
     }
 
-    fn writer(&self, _: Haste) -> Box<dyn FileWriter> {
-        Box::new(self.appender(RUNS))
+    fn writer(&self, haste: Haste) -> Box<dyn FileWriter> {
+        let appender = self.appender(RUNS);
+        Box::new(if haste == Haste::Background { appender.yielding() } else { appender })
     }
 }
 

@@ -45,6 +45,8 @@ pub struct Cluster {
     pub buckets: Rc<Buckets>,
     /// Whether the job's processes are given the bucket when they start.
     pub uses_bucket: Rc<Cell<bool>>,
+    /// Whether the story has taken changes from most voters, so that a process may be told that they have halted.
+    pub may_halt: Rc<Cell<bool>>,
     pub(crate) programs: Rc<Programs>,
     simulation: Simulation,
     id: ClusterId,
@@ -85,6 +87,7 @@ impl Cluster {
             buckets: Rc::new(Buckets::new(&bucket)),
             bucket,
             uses_bucket,
+            may_halt: Rc::default(),
             programs: Rc::default(),
             simulation: simulation.clone(),
             id,
@@ -282,6 +285,7 @@ impl Cluster {
         let (joined, own_machine, own_name) = (self.joined.clone(), machine.clone(), name.clone());
         let is_planned = role == Role::Worker && self.shape.is_changeable;
         let place = is_planned.then(|| (Place::new(index < self.founding_workers(machine).into()), identity.clone()));
+        let may_halt = self.may_halt.clone();
         let main = async move |host: Host| {
             let meta = Meta::join(&host, identity.clone()).await;
             let process = own_machine.process(&own_name);
@@ -290,7 +294,8 @@ impl Cluster {
                 biased;
                 ended = meta.ended() => {
                     let is_behind = matches!(ended, Ended::WrongVersion(it) if it.cluster > it.build.newest);
-                    assert!(matches!(ended, Ended::Expired(_)) || is_behind, "{ended}");
+                    let is_halted = matches!(ended, Ended::Rewound(_)) && may_halt.get();
+                    assert!(matches!(ended, Ended::Expired(_)) || is_behind || is_halted, "{ended}");
                     Err(ended)
                 }
                 outcome = serve(host, meta.clone()) => Ok(outcome),

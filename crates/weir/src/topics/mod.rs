@@ -148,6 +148,10 @@ impl Sink for Output {
         })
     }
 
+    fn commits_in_catalog(&self) -> bool {
+        true
+    }
+
     fn buffered_bytes(&self) -> u64 {
         self.open.borrow().buffers.iter().map(|buffer| buffer.bytes as u64).sum()
     }

@@ -306,6 +306,10 @@ pub struct CompleteCheckpoint {
     /// It holds all input that was acknowledged before this [request](CheckpointWanted). A program of 0.2.0 does not say.
     #[serde(default)]
     pub answers: Option<u64>,
+    /// Whether all of its transactions are committed by commands to this catalog. The reply then waits for no witness,
+    /// since theirs do. It changes nothing else, so older voters may ignore it.
+    #[serde(default)]
+    pub is_committed_here: bool,
 }
 
 impl JobCommand for CompleteCheckpoint {
@@ -315,7 +319,7 @@ impl JobCommand for CompleteCheckpoint {
         let next_epoch = catalog.next_epoch(job_id);
         let Catalog { jobs, extents, history, plan, .. } = catalog;
         let job = &mut jobs[job_id].job;
-        let CompleteCheckpoint { generation, checkpoint, extents: needed, is_staged, seen, answers } = self;
+        let CompleteCheckpoint { generation, checkpoint, extents: needed, is_staged, seen, answers, .. } = self;
         if generation != job.generation && !planted("decision-skips-fence") {
             reached("stale-decision-is-refused");
             return Err(Refusal::Fenced(generation));

@@ -22,6 +22,7 @@ fn decision(generation: u64, epoch: u64, manifest: Span, state: &[Span]) -> Comp
     let checkpoint = Checkpoint { epoch: Epoch(epoch), manifest };
     CompleteCheckpoint {
         answers: None,
+        is_committed_here: false,
         is_staged: false,
         seen: BTreeSet::new(),
         generation: Generation(generation),

@@ -38,7 +38,15 @@ fn run(fixture: &mut Fixture, job_id: JobId, epochs: u64, key: ColumnType) {
     for (previous, epoch) in (0..epochs).map(|previous| (Epoch(previous), Epoch(previous + 1))) {
         let checkpoint = Checkpoint { epoch, manifest: fixture.write(session) };
         let (extents, seen) = (BTreeSet::new(), BTreeSet::new());
-        let decision = CompleteCheckpoint { generation, checkpoint, extents, is_staged: false, seen, answers: None };
+        let decision = CompleteCheckpoint {
+            generation,
+            checkpoint,
+            extents,
+            is_staged: false,
+            seen,
+            answers: None,
+            is_committed_here: false,
+        };
         execute(fixture, session, job_id, decision).unwrap();
         let description = EpochDescription { epoch, previous, transactions: Vec::new(), offsets: Vec::new() };
         let commit = Commit { description, transactions: Vec::new() };

@@ -326,7 +326,7 @@ impl Leadership {
     /// Every reply to a command, a query or a watch passes here.
     pub fn tell(&mut self, stake: Stake, responder: Responder, position: Position, outcome: Outcome) {
         // A store needs a session before it can witness, and the plan before it can start.
-        if matches!(outcome, Outcome::Replied(_)) && self.vouching.is_none() {
+        if stake.waits() && matches!(outcome, Outcome::Replied(_)) && self.vouching.is_none() {
             self.witnesses.hold(stake, responder, position, outcome);
         } else {
             respond(responder, position, outcome);

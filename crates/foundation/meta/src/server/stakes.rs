@@ -3,7 +3,7 @@
 use weir_catalog::changes::Change;
 use weir_catalog::{AnyCommand, AnyQuery};
 
-/// Each waits for all that the ones before it wait for.
+/// Of those that wait at all, each waits for all that the ones before it wait for.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub(super) enum Stake {
     /// A step of a write. Its bytes count only once a later command names them, and that one's witnesses cover them.
@@ -14,9 +14,16 @@ pub(super) enum Stake {
     Telling,
     /// Somebody outside will rely on it: a record, an offset, an epoch, or a change that the operator has asked for.
     Promise,
+    /// A promise to all but its sender, who does nothing with it but send another. That one's witnesses cover both.
+    Prelude,
 }
 
 impl Stake {
+    /// Whether the reply waits for witnesses.
+    pub fn waits(self) -> bool {
+        !matches!(self, Stake::Step | Stake::Prelude)
+    }
+
     pub fn of_change(change: &Change) -> Stake {
         use AnyCommand::*;
         let (Change::Submit(submission) | Change::SubmitFor(_, submission)) = change else {
@@ -24,6 +31,7 @@ impl Stake {
         };
         // No wildcard, so that a new command must be given its place.
         match submission.command.1 {
+            CompleteCheckpoint(ref decision) if decision.is_committed_here => Stake::Prelude,
             AllocateExtent(_) | ConfirmSpan(_) | DropHold(_) | Prepare(_) => Stake::Step,
             Doubt(_) | JoinAsStore(_) | StoreReady(_) | GiveUpOnStore(_) | ReportDamage(_) | ClaimRepairs(_)
             | FinishRepair(_) | AbandonRepair(_) | ClaimMoves(_) | NarrowJobHold(_) | SpreadLeaders(_) | Declare(_)

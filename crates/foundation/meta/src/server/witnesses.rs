@@ -93,7 +93,7 @@ impl Witnesses {
         if stake > Stake::Step {
             self.needed = position.index;
         }
-        if stake == Stake::Promise {
+        if stake >= Stake::Promise {
             self.promised = position.index;
         }
     }

@@ -1,7 +1,7 @@
 //! Writes that go elsewhere if the bucket is slow or away, and finding out when it can be used again.
 //!
 //! A catalog from old disks hides one sign that the bucket is newer with each object that it names. So a process names
-//! none until it has looked for such signs, and looks again after each write that has failed or come late.
+//! none until it has looked for such signs, and looks again after each outage.
 
 use std::cell::{Cell, RefCell};
 use std::pin::pin;
@@ -10,7 +10,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use futures::FutureExt;
-use futures::future::LocalBoxFuture;
+use futures::future::{LocalBoxFuture, OptionFuture};
 use tokio::sync::watch;
 use weir_catalog::extents::{LastObject, Span};
 use weir_runtime::faults::reached;
@@ -57,6 +57,8 @@ pub(super) struct Standing {
     /// It runs until the bucket is usable.
     inquiry: RefCell<Option<Task>>,
     patience: Cell<Option<Duration>>,
+    /// Whether the last write came late, or requests have been failing since.
+    was_late: Cell<bool>,
     reader: RefCell<Option<Reader>>,
 }
 
@@ -86,7 +88,7 @@ impl Bucket {
             tokio::select! {
                 biased;
                 () = late, if haste == Haste::Epoch => {}
-                () = self.troubles.until_failing() => {}
+                () = self.troubles.until_failing() => self.standing.was_late.set(true),
             }
         };
         let mut late = pin!(late);
@@ -102,7 +104,10 @@ impl Bucket {
         let straggler = tokio::select! {
             biased;
             written = &mut upload => match written {
-                Some(written) => return Some(written),
+                Some(written) => {
+                    self.standing.was_late.set(false);
+                    return Some(written);
+                }
                 None => None,
             },
             () = late => Some(upload),
@@ -165,16 +170,20 @@ impl Bucket {
     fn inquire(&self, straggler: Option<Upload>) {
         let bucket = self.clone();
         let inquiry = async move {
-            if let Some(straggler) = straggler {
-                straggler.await;
-            }
+            let is_excused = OptionFuture::from(straggler.map(|it| bucket.was_mishap(it))).await == Some(true);
             let mut trials = TRIALS;
-            while !bucket.passes().await {
+            while !is_excused && !bucket.passes().await {
                 bucket.host.sleep(trials.next_pause()).await;
             }
             bucket.standing.verdict.send_replace(Verdict::Usable);
         };
         self.standing.inquiry.replace(Some(self.host.spawn(inquiry)));
+    }
+
+    /// Waits for a late upload. One that is only a little late, after one that was in time, shows no outage.
+    async fn was_mishap(&self, straggler: Upload) -> bool {
+        let (was_late, due) = (self.standing.was_late.replace(true), self.host.now() + self.patience(Haste::Epoch));
+        straggler.await.is_some() && self.host.now() <= due && !was_late
     }
 
     /// Waits while the bucket is away. One that has been avoided must also take a small object in time.

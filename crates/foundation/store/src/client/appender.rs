@@ -32,6 +32,7 @@ pub struct Appender {
     /// If writes go to [the bucket first](Appender::bucket_first).
     haste: Option<Haste>,
     is_for_ledger: bool,
+    is_yielding: bool,
     turn: Mutex<()>,
     /// Empty during a write, so that a failed or cancelled write leaves no extent to go on with.
     open: Rc<RefCell<Option<OpenExtent>>>,
@@ -66,9 +67,9 @@ pub struct Written {
 
 impl Appender {
     pub(super) fn new(store: Store, options: AppenderOptions) -> Appender {
-        let (haste, is_for_ledger, turn, open, abandoned) = Default::default();
+        let (haste, is_for_ledger, is_yielding, turn, open, abandoned) = Default::default();
         let near_at = Cell::new(store.host.now());
-        Appender { store, options, haste, is_for_ledger, turn, open, abandoned, near_at }
+        Appender { store, options, haste, is_for_ledger, is_yielding, turn, open, abandoned, near_at }
     }
 
     /// Makes an object of each write that is large enough, for as long as the process has a bucket that takes those in
@@ -77,7 +78,13 @@ impl Appender {
     /// The bucket then has the only copy, so another machine must [read](Store::check_objects) from an object before
     /// anything rests on it.
     pub fn bucket_first(self, haste: Haste) -> Appender {
-        Appender { haste: Some(haste), ..self }
+        Appender { haste: Some(haste), is_yielding: haste == Haste::Background, ..self }
+    }
+
+    /// For writes that nobody waits for. They go to the stores one piece at a time, and each piece is synced. So the
+    /// job's own writes find at most one piece before them, on a link or in a disk's queue.
+    pub fn yielding(self) -> Appender {
+        Appender { is_yielding: true, ..self }
     }
 
     /// Has its objects named as [the ledger's](Store::allocate_ledger_object).
@@ -180,7 +187,7 @@ impl Appender {
                 }
             }
         };
-        let first = extent.append(&self.store, parts, sender);
+        let first = extent.append(&self.store, parts, self.is_yielding, sender);
         self.store.hedges.race(first, async { laggard.await.ok() }, elsewhere).await
     }
 

@@ -50,6 +50,7 @@ impl OpenExtent {
         mut self,
         store: &Store,
         parts: &[Bytes],
+        is_yielding: bool,
         laggard: oneshot::Sender<Rc<Peer>>,
     ) -> Result<(OpenExtent, Written), Failure> {
         let (mut data, laggard) = (blocks::Parts::new(parts), Cell::new(Some(laggard)));
@@ -62,13 +63,14 @@ impl OpenExtent {
             let stored = blocks::encode(extent, piece.start, piece.end - piece.start, &mut data);
             let requests = self.copies.sources.iter().enumerate().map(|(number, source)| {
                 let (session, copy) = (source.session, source.copy);
-                let sync = piece.end == end && !(number == 2 && planted("writer-leaves-third-copy-unsynced"));
+                let sync =
+                    (piece.end == end || is_yielding) && !(number == 2 && planted("writer-leaves-third-copy-unsynced"));
                 let append = Append { session, extent, copy, first_block: piece.start, sync };
                 Request::Append { append, signature: append.signature(store.meta.cluster()) }
             });
             self.call_all(store, requests.collect(), stored, &laggard)
         });
-        stream::iter(sends).buffered(WINDOW).try_collect::<()>().await?;
+        stream::iter(sends).buffered(if is_yielding { 1 } else { WINDOW }).try_collect::<()>().await?;
         self.blocks = end;
         let hold = self.hold.clone();
         Ok((self, Written { span, hold }))

@@ -553,6 +553,7 @@ async fn lose_unwitnessed_checkpoint(simulation: Simulation, wait: Duration, cap
         let checkpoint = Checkpoint { epoch: Epoch(epoch), manifest };
         meta.execute(CompleteCheckpoint {
             answers: None,
+            is_committed_here: false,
             generation,
             checkpoint,
             extents: Default::default(),

@@ -4,7 +4,7 @@ use weir_catalog::health::{ListSuspects, Quarantine};
 use weir_catalog::plan::{Duty, PlannedMachine};
 use weir_catalog::settings::Found;
 use weir_health::timeouts::UNANSWERED;
-use weir_simulator::{DiskFaults, Limp, check_seeds};
+use weir_simulator::{DiskFaults, Limp, check_seeds, simulate};
 use weir_store::Settings;
 
 use super::*;
@@ -267,5 +267,44 @@ fn a_write_that_has_been_failing_for_long_gets_past_the_stores_that_still_fail()
                 futures::join!(simulation.within(30 * SECOND, "a write", write), mend);
             }
         });
+    }
+}
+
+/// The slowest of some small writes, beside large ones from the same machine, and how many of those have ended.
+async fn write_beside_a_merge(simulation: &Simulation, yields: bool) -> (Duration, u32) {
+    let cluster = SimulatedCluster::start(simulation, 3).await;
+    let limp = Limp { bandwidth: Some(250_000_000), disk_throughput: Some(250_000_000), ..Limp::default() };
+    cluster.machines.iter().for_each(|machine| machine.set_limp(limp));
+    let store = client_on(&cluster, &cluster.machines[0]).await;
+    let [job, merge] = [(); 2].map(|()| store.appender(AppenderOptions::default()));
+    let (merge, file, mut merged) = (if yields { merge.yielding() } else { merge }, pattern(0, 16 << 20), 0);
+    job.write(pattern(1, 100)).await;
+    let merging = async {
+        loop {
+            merge.write(file.clone()).await;
+            merged += 1;
+        }
+    };
+    let mut slowest = Duration::ZERO;
+    let writing = async {
+        loop {
+            simulation.sleep(simulation.duration(Duration::ZERO..SECOND / 50)).await;
+            let began = simulation.elapsed();
+            job.stage(pattern(1, 50_000)).await;
+            slowest = slowest.max(simulation.elapsed() - began);
+        }
+    };
+    _ = simulation.host().timeout(2 * SECOND, futures::future::join(merging, writing)).await;
+    (slowest, merged)
+}
+
+#[test]
+fn a_large_write_that_yields_holds_small_ones_up_for_less_and_still_gets_on() {
+    for seed in 0..3 {
+        let run =
+            |yields| simulate(seed, async move |simulation| write_beside_a_merge(&simulation, yields).await).value;
+        let ((beside_greedy, greedy), (beside_yielding, yielding)) = (run(false), run(true));
+        println!("{beside_greedy:?} beside {greedy} large writes, {beside_yielding:?} beside {yielding} that yield");
+        assert!(beside_yielding * 2 < beside_greedy && yielding * 3 > greedy);
     }
 }

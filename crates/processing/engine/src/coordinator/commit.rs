@@ -225,8 +225,13 @@ impl Committer {
 
     /// Stores the manifest, and makes it the truth with one command.
     async fn decide(&self, generation: Generation, manifest: &Manifest) -> anyhow::Result<()> {
+        let (host, sinks) = (&self.environment.host, &self.job.sinks);
+        let is_committed_here = !sinks.is_empty() && sinks.values().all(|sink| sink.commits_in_catalog());
         loop {
+            let began = host.now();
             let written = self.manifests.stage(manifest.encode()).await;
+            let (epoch, bytes, took) = (manifest.epoch.0, written.span.length, host.now() - began);
+            tracing::debug!(target: "phases", epoch, bytes, manifest_us = took.as_micros() as u64, "a manifest is written");
             let checkpoint = Checkpoint { epoch: manifest.epoch, manifest: written.span };
             if faults::planted("coordinator-commits-before-deciding") {
                 self.commit(manifest).await?;
@@ -234,7 +239,15 @@ impl Committer {
             futures::try_join!(self.check_prepared(manifest), self.objects.check(manifest))?;
             faults::crash_point("coordinator-before-decision");
             let (extents, seen, answers) = (manifest.extents(), manifest.seen.clone(), Some(manifest.answers));
-            let decision = CompleteCheckpoint { generation, checkpoint, extents, is_staged: true, seen, answers };
+            let decision = CompleteCheckpoint {
+                generation,
+                checkpoint,
+                extents,
+                is_staged: true,
+                seen,
+                answers,
+                is_committed_here,
+            };
             match self.environment.meta.execute(decision).await {
                 // The extent was sealed under this writer, as when one of its stores has gone.
                 Err(Refusal::Extent(extents::Refusal::Unconfirmed(span))) => {

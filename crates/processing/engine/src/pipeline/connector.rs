@@ -306,6 +306,12 @@ pub trait Sink: 'static {
         false
     }
 
+    /// Whether each [commit](Sink::commit) is a command to the cluster's catalog, and shows nothing before its reply.
+    #[doc(hidden)]
+    fn commits_in_catalog(&self) -> bool {
+        false
+    }
+
     /// On a worker: the memory taken by what was written since the last pre-commit.
     fn buffered_bytes(&self) -> u64;
 

@@ -50,14 +50,17 @@ impl Readback {
             return Ok(());
         }
         let ask = async |reader: &rpc::Client<Inspection>| {
-            let cause = match reader.call(&Inquiry::ReadObject(span), Vec::new(), 2 * UNANSWERED).await {
+            let fate = match reader.call(&Inquiry::ReadObject(span), Vec::new(), 2 * UNANSWERED).await {
                 Ok((Answer::Read(Ok(())), _)) => return Ok(()),
-                Ok((Answer::Read(Err(cause)), _)) => cause,
-                _ => "it does not answer".to_owned(),
+                Ok((Answer::Read(Err(cause)), _)) => {
+                    format!(
+                        "cannot read one: {cause}. Does the bucket's name lead to the same server on every machine?"
+                    )
+                }
+                _ => "does not say whether it can read them".to_owned(),
             };
             Err(ObjectError(format!(
-                "the coordinator at {} cannot read a new object, so that goes to the stores: {cause}. Does the \
-                 bucket's name lead to the same server on every machine?",
+                "new objects go to the stores, since the coordinator at {} {fate}",
                 reader.address()
             )))
         };

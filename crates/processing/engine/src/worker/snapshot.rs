@@ -146,7 +146,9 @@ impl Snapshots {
     /// Output may lag by two intervals, and a record waits one of them for its barrier. The bucket gets half of the other.
     fn limit_wait_for_bucket(&self, now: Moment) {
         let Environment { bucket: Some(bucket), settings, .. } = &self.uploader.context.environment else { return };
-        let interval = self.last_taken.replace(Some(now)).map_or(settings.interval, |last| now - last);
+        let period = self.last_taken.replace(Some(now)).map_or(settings.interval, |last| now - last);
+        // The interval may have been changed since this process started. But barriers also come up to twice as often.
+        let interval = if period > settings.interval / 2 { period.max(settings.interval) } else { period };
         bucket.set_patience((interval / 2).clamp(LEAST_BUCKET_PATIENCE, MOST_BUCKET_PATIENCE));
     }
 

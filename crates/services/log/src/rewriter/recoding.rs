@@ -34,8 +34,10 @@ struct Steps<'a> {
 
 /// Gives the [versions](Rewriting::version) that its steps have left.
 pub(super) async fn recode(broker: &Broker, mut due: Vec<Recoding>) -> BTreeMap<PartitionId, u64> {
-    let (appenders, full_bytes) =
-        ([(); 2].map(|()| broker.store.appender(AppenderOptions::default())), broker.settings.segment_bytes / 4);
+    let (appenders, full_bytes) = (
+        [(); 2].map(|()| broker.store.appender(AppenderOptions::default()).yielding()),
+        broker.settings.segment_bytes / 4,
+    );
     let mut steps = Steps {
         broker,
         appenders,

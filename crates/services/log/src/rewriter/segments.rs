@@ -96,7 +96,8 @@ async fn commit(broker: &Broker, step: Rewriting, draft: Draft, leaves_tombstone
     {
         (rewrite.segment, holds) = (Some(stored[0].entry), in_bucket);
     }
-    let appender = broker.store.appender(AppenderOptions { roll_bytes: u64::MAX, ..AppenderOptions::default() });
+    let appender =
+        broker.store.appender(AppenderOptions { roll_bytes: u64::MAX, ..AppenderOptions::default() }).yielding();
     while rewrite.segment.is_none() && !is_empty {
         let stored;
         (stored, holds) = output::write(broker, &outputs, [&appender; 2]).await;

@@ -153,6 +153,7 @@ impl Durable {
         let (generation, checkpoint) = (manifest.generation, manifest.checkpoint());
         self.execute(CompleteCheckpoint {
             answers: None,
+            is_committed_here: false,
             generation,
             checkpoint,
             extents: Default::default(),

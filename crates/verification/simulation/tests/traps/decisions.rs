@@ -275,6 +275,7 @@ async fn decide_after_a_pre_commit_is_lost(simulation: Simulation) -> bool {
     let others = Vec::from_iter(others.into_iter().chain(of_roles(&["coordinator"]).into_iter().filter(is_standby)));
     others.iter().for_each(Process::stop);
     images.iter().for_each(|(image, voter)| voter.disk().restore(image));
+    trial.cluster.may_halt.set(true);
     of_roles(&["meta", "store"]).iter().for_each(Process::start);
     let decisions = simulation.times_reached("coordinator-after-decision");
     coordinator.resume();

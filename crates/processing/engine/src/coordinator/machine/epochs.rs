@@ -27,14 +27,19 @@ const LONGEST_OVERLAP: Duration = Duration::from_secs(1);
 
 /// The time from one barrier to the next: the interval, or less if output would otherwise lag by over two intervals.
 ///
-/// A record waits for up to one period, and then for its checkpoint. If checkpoints take 140 ms at an interval of
-/// 250 ms, this allows 210 ms for them and 100 for the clients, which leaves 190. It never more than doubles their number.
+/// A record waits for up to one period, and then for its checkpoint. If checkpoints take up to 160 ms at an interval of
+/// 250 ms, this allows 200 ms for them and 100 for the clients, which leaves 200. It never more than doubles their number.
 pub(super) fn barrier_period(interval: Duration, checkpoints: &VecDeque<CheckpointReport>) -> Duration {
-    let recent = checkpoints.iter().rev().take(TELLING_CHECKPOINTS);
-    // How old the oldest unread input was at each commit. If that is over two intervals, no period would have helped.
-    let delays = recent.map(|it| Duration::from_millis(it.committed_at_ms.abs_diff(it.covers_ms)));
-    let slowest = delays.take_while(|delay| *delay < 2 * interval).max().unwrap_or_default();
-    (2 * interval).saturating_sub(slowest * 3 / 2 + CLIENTS_DELAY.min(interval * 2 / 5)).clamp(interval / 2, interval)
+    // How old the oldest unread input was at a commit. If that is over two intervals, no period would have helped.
+    let delay = |it: &CheckpointReport| Duration::from_millis(it.committed_at_ms.abs_diff(it.covers_ms));
+    let recent = checkpoints.iter().rev().take(TELLING_CHECKPOINTS).take_while(|it| delay(it) < 2 * interval);
+    let slowest = recent.clone().map(|it| it.total).max().unwrap_or_default();
+    // What had waited before the barrier is only an estimate, and may be off by half an interval. So the median counts.
+    let mut waits = Vec::from_iter(recent.map(|it| delay(it).saturating_sub(it.total)));
+    waits.sort_unstable();
+    let usual_wait = waits.get(waits.len() / 2).copied().unwrap_or_default();
+    let reserve = slowest * 5 / 4 + usual_wait + CLIENTS_DELAY.min(interval * 2 / 5);
+    (2 * interval).saturating_sub(reserve).clamp(interval / 2, interval)
 }
 
 impl Coordinator {

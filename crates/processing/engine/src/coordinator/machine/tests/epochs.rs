@@ -133,13 +133,19 @@ fn a_failure_saves_the_earlier_of_two_checkpoints_and_gives_up_the_later() {
 
 #[test]
 fn barriers_come_sooner_only_where_that_keeps_lag_within_two_intervals() {
-    let period = |delays_ms: &[i64]| {
-        let reports =
-            delays_ms.iter().map(|&committed_at_ms| CheckpointReport { committed_at_ms, ..Default::default() });
-        barrier_period(250 * MILLISECOND, &reports.collect()).as_millis()
+    let period_after = |times_ms: &[(u32, i64)]| {
+        let report = |&(took_ms, waited_ms): &(u32, i64)| CheckpointReport {
+            total: took_ms * MILLISECOND,
+            committed_at_ms: i64::from(took_ms) + waited_ms,
+            ..Default::default()
+        };
+        barrier_period(250 * MILLISECOND, &times_ms.iter().map(report).collect()).as_millis()
     };
-    assert_eq!([period(&[]), period(&[100]), period(&[140, 20]), period(&[400])], [250, 250, 190, 125]);
-    assert_eq!([period(&[400, 5000]), period(&[5000, 140])], [250, 190], "a backlog needs no more checkpoints");
+    let period = |took_ms: &[u32]| period_after(&Vec::from_iter(took_ms.iter().map(|&took_ms| (took_ms, 0))));
+    assert_eq!([period(&[]), period(&[100]), period(&[160, 20]), period(&[400])], [250, 250, 200, 125]);
+    assert_eq!([period(&[400, 5000]), period(&[5000, 160])], [250, 200], "a backlog needs no more checkpoints");
+    assert_eq!(period_after(&[(40, 0), (40, 200), (40, 0)]), 250, "nor does one estimate that is off");
+    assert_eq!(period_after(&[(40, 150), (40, 150), (40, 0)]), 200, "but input that is always read late does");
 }
 
 #[test]
