@@ -28,7 +28,7 @@ use crate::jobs::JobId;
 use crate::plan::Membership;
 use crate::sessions::Role;
 use crate::timelines::VoterRuns;
-use crate::{Catalog, Context};
+use crate::{Catalog, Context, Query};
 
 /// Epochs jump by at least this: 30 years of one a second.
 pub(crate) const STRIDE: u64 = 1_000_000_000;
@@ -172,6 +172,18 @@ fn believed(now_ms: i64) -> u64 {
 
 fn first_offset(first_epoch: Epoch) -> i64 {
     (first_epoch.0 * OFFSETS_PER_EPOCH) as i64
+}
+
+/// Asks for [`Incarnations::number`].
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct IncarnationNumber;
+
+impl Query for IncarnationNumber {
+    type Reply = u64;
+
+    fn answer(&self, catalog: &Catalog) -> u64 {
+        catalog.incarnations.number()
+    }
 }
 
 impl Incarnations {

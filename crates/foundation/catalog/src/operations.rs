@@ -328,6 +328,8 @@ commands! {
     extents::OfferObject = 902 since 3,
     extents::PauseOffloads = 232,
     extents::ReportObject = 311,
+    extents::AskForReadback = 841 since 3,
+    extents::FinishReadback = 842 since 3,
 
     // The plan.
     plan::ChangePlan = 49,
@@ -452,6 +454,9 @@ queries! {
     extents::IsOfferTaken = 902 since 3,
     extents::ListOffloaded = 232,
     extents::LossOf = 311,
+    extents::ListLedgerObjects = 840 since 3,
+    extents::DueReadbacks = 841 since 3,
+    extents::IsReadBack = 842 since 3,
 
     // The plan.
     plan::ReadPlan = 40,
@@ -470,6 +475,7 @@ queries! {
     intents::LastIntent = 47,
 
     // Incarnations.
+    incarnations::IncarnationNumber = 843 since 3,
     incarnations::ListGaps = 81,
     incarnations::IsSystemHeard = 660 since 2,
     incarnations::IsSystemAwaited = 705 since 2,

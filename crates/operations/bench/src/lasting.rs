@@ -3,6 +3,7 @@
 use anyhow::{Context, Result};
 use serde::Serialize;
 use weir_clients::{Ledger, Target, block_on};
+use weir_cluster::LedgerFiles;
 
 use crate::Options;
 use crate::price::{BUCKET_GB_MONTH, DISK_GB_MONTH, KEPT_DAYS, rent, request_dollars, traffic_dollars};
@@ -32,7 +33,7 @@ pub(crate) struct Imported {
 #[derive(Serialize)]
 pub(crate) struct BesideThePrice {
     history_of_35_days: Option<HistoryCost>,
-    /// For keeping their rows for a year, with every copy on a disk.
+    /// For keeping their rows for a year, in the bucket or with every copy on a disk.
     year_of_ledger: Option<f64>,
 }
 
@@ -54,7 +55,9 @@ impl BesideThePrice {
             let (kept, reads) = (rent(monthly, KEPT_DAYS), gets + traffic_dollars(crossing_reads));
             HistoryCost { kept: rounded(kept), reads: rounded(reads), total: rounded(kept + reads) }
         });
-        let year = |bytes: f64| rounded(rent(bytes * options.copies() * DISK_GB_MONTH, YEAR_DAYS));
+        let is_in_bucket = options.is_priced() && options.ledger_files != LedgerFiles::Stores;
+        let gb_month = if is_in_bucket { BUCKET_GB_MONTH } else { options.copies() * DISK_GB_MONTH };
+        let year = |bytes: f64| rounded(rent(bytes * gb_month, YEAR_DAYS));
         BesideThePrice { history_of_35_days: history, year_of_ledger: sizes.ledger_bytes_per_reading.map(year) }
     }
 }

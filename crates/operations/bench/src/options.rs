@@ -6,9 +6,10 @@ use std::time::Duration;
 use anyhow::{Result, ensure};
 use clap::builder::ArgPredicate;
 use clap::{Args, value_parser};
-use serde::Serialize;
+use serde::de::value::{self, StrDeserializer};
+use serde::{Deserialize, Serialize};
 use weir_clients::load::Plan;
-use weir_cluster::{Config, Layout, Settings};
+use weir_cluster::{Config, Layout, LedgerFiles, Settings};
 use weir_engine::Connections;
 use weir_oracle::{History, Part};
 
@@ -53,6 +54,10 @@ pub struct Options {
     #[arg(long, value_name = "FILE")]
     #[serde(skip_serializing_if = "Option::is_none")]
     pub(crate) connections: Option<PathBuf>,
+    /// Which of the ledger's files go to that bucket: all, merged, or `stores` for none
+    #[arg(long, value_name = "WHICH", default_value = "all", requires = "connections")]
+    #[arg(value_parser = |name: &str| LedgerFiles::deserialize(StrDeserializer::<value::Error>::new(name)))]
+    pub(crate) ledger_files: LedgerFiles,
 
     /// Put the whole workload into the log while the job is stopped, and measure how fast it catches up
     #[arg(long, conflicts_with_all = ["warmup", "fault"])]
@@ -155,7 +160,7 @@ impl Options {
     }
 
     pub(crate) fn layout(&self) -> Result<Layout> {
-        let Options { machines, workers, partitions, interval, worker_memory_mib, .. } = *self;
+        let Options { machines, workers, partitions, interval, worker_memory_mib, ledger_files, .. } = *self;
         Ok(Layout {
             connections: self.bucket()?,
             is_secure: self.secure,
@@ -165,6 +170,7 @@ impl Options {
                 partitions,
                 interval,
                 worker_memory_mib,
+                ledger_files,
                 awaits_import: self.history().is_some(),
                 ..Settings::default()
             },

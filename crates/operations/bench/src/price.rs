@@ -21,7 +21,7 @@ pub(crate) struct Price {
     /// For 35 days of log.
     disk: f64,
     traffic: f64,
-    /// Likewise for 35 days of log.
+    /// Likewise for 35 days of log, and for the ledger's objects.
     #[serde(skip_serializing_if = "Option::is_none")]
     bucket: Option<f64>,
     #[serde(skip_serializing_if = "Option::is_none")]

@@ -1,9 +1,13 @@
 //! The parts of a report that say where the price comes from, and whether it counts.
 
 use std::collections::BTreeMap;
+use std::time::Duration;
 
 use serde::Serialize;
+use weir_cluster::{LedgerFiles, Settings};
 
+use crate::Options;
+use crate::price::KEPT_DAYS;
 use crate::report::{Scale, SentPerReading, rounded};
 use crate::requests::Requests;
 
@@ -42,7 +46,43 @@ pub(crate) struct BucketFigures {
     requests: BTreeMap<String, BTreeMap<String, f64>>,
     requests_per_million_readings: BTreeMap<String, f64>,
     log_kept_bytes_per_reading: f64,
+    ledger: LedgerObjects,
     pub whole_run: Option<WholeRun>,
+}
+
+/// What the ledger's objects take once the cluster has run for over a day, which no run does.
+#[derive(Clone, Copy, Serialize)]
+pub(crate) struct LedgerObjects {
+    /// With the state that shares an object with rows.
+    written_bytes_per_reading: f64,
+    /// For as long as their changes are kept, and for the day after their last use.
+    kept_days: f64,
+    /// By the sweeps, which list them all. These are priced beside the run's own.
+    pub lists_per_second: f64,
+}
+
+impl LedgerObjects {
+    pub fn of(options: &Options, scale: &Scale, requests: &Requests) -> LedgerObjects {
+        /// An object's day of grace ends on the hour.
+        const GRACE: Duration = Duration::from_mins(24 * 60 + 30);
+        let has_rows = options.ledger_files == LedgerFiles::All;
+        let puts = |role| requests.of(role).filter(|(kind, _)| *kind == "PUT").map(|(_, count)| count).sum::<f64>();
+        let objects = puts("ledger") + if has_rows { puts("worker") } else { 0.0 };
+        let bytes = requests.merged_bytes + if has_rows { requests.workers_bytes } else { 0 };
+        let kept = Settings::default().kept_changes + GRACE;
+        // A sweep lists 1,000 objects a request. It comes every six checkpoints, and rests a second for each request.
+        let pages = objects * kept.div_duration_f64(scale.time) / 1000.0;
+        LedgerObjects {
+            written_bytes_per_reading: scale.per_reading(bytes),
+            kept_days: rounded(kept.as_secs_f64() / 86_400.0),
+            lists_per_second: rounded((pages / (6 * options.interval).as_secs_f64()).min(1.0)),
+        }
+    }
+
+    /// The bytes of each reading that would cost as much if they were kept as long as the log.
+    pub fn as_log_bytes(&self) -> f64 {
+        self.written_bytes_per_reading * self.kept_days / KEPT_DAYS
+    }
 }
 
 /// From the cluster's start to the end of the check of the bills, to compare with the bucket's own figures.
@@ -54,7 +94,7 @@ pub(crate) struct WholeRun {
 }
 
 impl BucketFigures {
-    pub fn of(scale: &Scale, priced: &Requests, kept_bytes: f64) -> BucketFigures {
+    pub fn of(scale: &Scale, priced: &Requests, kept_bytes: f64, ledger: LedgerObjects) -> BucketFigures {
         let mut requests = BTreeMap::<_, BTreeMap<_, _>>::new();
         for ((role, kind), &count) in priced.counts.iter().filter(|(_, count)| **count != 0.0) {
             requests.entry(role.clone()).or_default().insert(kind.clone(), rounded(count));
@@ -64,6 +104,7 @@ impl BucketFigures {
             requests,
             requests_per_million_readings: priced.by_kind().into_iter().map(per_million).collect(),
             log_kept_bytes_per_reading: rounded(kept_bytes),
+            ledger,
             whole_run: None,
         }
     }

@@ -16,7 +16,7 @@ use crate::bench::Record;
 use crate::lag::{Spread, lags, timeline};
 use crate::lasting::{BesideThePrice, Sizes};
 use crate::price::{BUCKET_GB_MONTH, DISK_GB_MONTH, Price, request_dollars};
-use crate::priced::{BucketFigures, Validity, Writes};
+use crate::priced::{BucketFigures, LedgerObjects, Validity, Writes};
 use crate::sent::{Purpose, Sent};
 use crate::settling::Settling;
 
@@ -152,7 +152,7 @@ impl Report {
 
         let sent_for = |is_wanted: &dyn Fn(Purpose) -> bool| scale.sent([&first.sent, &last.sent], is_wanted);
         let of_purpose = |purpose| sent_for(&|why| why == purpose);
-        let (sent, kept, requests) = (sent_for(&|_| true), settling.kept(), last.requests.since(&first.requests));
+        let (sent, kept, mut requests) = (sent_for(&|_| true), settling.kept(), last.requests.since(&first.requests));
         let total = scale.cost(&samples, |sample| sample.usage.values().copied().sum());
         let cpu_seconds = 1.0 / total.readings_per_cpu_second as f64;
         let keeping = |bytes, gb_month| Keeping {
@@ -165,10 +165,12 @@ impl Report {
         };
 
         let mut really_kept = keeping(kept.on_disks, DISK_GB_MONTH);
+        let ledger = LedgerObjects::of(options, &scale, &requests);
         if options.is_priced() {
+            requests.add("later_sweeps", "LIST", ledger.lists_per_second * scale.time.as_secs_f64());
             let dollars = request_dollars(requests.by_kind(), scale.readings);
             really_kept.dollars_per_billion_readings =
-                really_kept.dollars_per_billion_readings.with_bucket(kept.in_bucket, dollars);
+                really_kept.dollars_per_billion_readings.with_bucket(kept.in_bucket + ledger.as_log_bytes(), dollars);
         }
         // A coordinator remembers only its latest checkpoints.
         let snapshot_bytes = Checkpoints::of(&record.checkpoints).mean_state_bytes * (last.epoch - first.epoch);
@@ -212,7 +214,7 @@ impl Report {
             sent,
             keeping: really_kept,
             with_a_bucket: (!options.is_priced()).then(|| keeping(kept.one_copy, BUCKET_GB_MONTH)),
-            bucket: options.is_priced().then(|| BucketFigures::of(&scale, &requests, kept.in_bucket)),
+            bucket: options.is_priced().then(|| BucketFigures::of(&scale, &requests, kept.in_bucket, ledger)),
             beside_the_price: BesideThePrice::of(options, sizes, &scale, &requests, crossing_reads),
             priced_run: options.is_priced().then_some(validity),
             total,
@@ -259,7 +261,7 @@ impl Scale {
         (self.readings as f64 / self.time.as_secs_f64()) as u64
     }
 
-    fn per_reading(&self, bytes: u64) -> f64 {
+    pub fn per_reading(&self, bytes: u64) -> f64 {
         rounded(bytes as f64 / self.readings as f64)
     }
 }

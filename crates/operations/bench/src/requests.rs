@@ -14,6 +14,8 @@ pub(crate) struct Requests {
     pub counts: BTreeMap<(String, String), f64>,
     /// The size of all that workers have uploaded.
     pub workers_bytes: u64,
+    /// The same for ledger nodes.
+    pub merged_bytes: u64,
     /// How often workers have read an object that no process of the cluster wrote, and so the import did.
     pub history_reads: u64,
 }
@@ -25,6 +27,7 @@ impl Requests {
         Requests {
             counts: counts.collect(),
             workers_bytes: self.workers_bytes - earlier.workers_bytes,
+            merged_bytes: self.merged_bytes - earlier.merged_bytes,
             history_reads: self.history_reads - earlier.history_reads,
         }
     }
@@ -78,6 +81,7 @@ impl RequestMeter {
         self.totals.add(role, kind, 1.0);
         match (role, kind) {
             ("worker", "PUT") => self.totals.workers_bytes += bytes.parse::<u64>().ok()?,
+            ("ledger", "PUT") => self.totals.merged_bytes += bytes.parse::<u64>().ok()?,
             ("worker", "GET") => self.totals.history_reads += u64::from(!self.uploaded.contains(path)),
             _ => {}
         }

@@ -154,12 +154,12 @@ async fn ledger(host: Host, meta: Meta, _: &Config) -> Result<()> {
     let settings = weir_sql::Settings::new(resolved.with_context(|| format!("cannot resolve {address}"))?);
     // The store goes by the same measure. The twentieth is for the producers themselves.
     let stored = weir_cluster::machine::bytes_in(&std::path::Path::new("..").join(Role::Store.name()));
-    let capacity = stored + host.disk().free_bytes().await.unwrap_or(0);
+    let capacity = stored + weir_cluster::machine::bytes_in(".".as_ref()) + host.disk().free_bytes().await.unwrap_or(0);
     let settings = weir_sql::Settings {
         spared_disk_bytes: weir_store::Settings::new(1, 1).kept_from_input(capacity) + capacity / 20,
         ..settings
     };
-    let store = Store::new(host.clone(), meta.clone());
+    let store = Store::new(host.clone(), meta.clone()).with_bucket(weir::S3Objects::of_cluster).with_cache(capacity);
     let Err(error) = weir_sql::serve(host, meta, store, settings).await;
     Err(error)
         .with_context(|| format!("cannot listen on {address}: stop what uses that port, or change `ports.ledger`"))

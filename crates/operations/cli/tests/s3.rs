@@ -8,10 +8,10 @@ use std::time::Duration;
 
 use weir::Connections;
 use weir_catalog::Query;
-use weir_catalog::extents::{Census, Locate};
+use weir_catalog::extents::{Census, ExtentId, ListLedgerObjects, Locate};
 use weir_catalog::job::{Job, JobState};
 use weir_catalog::log::{ConfigureTopic, FindRecords, Survey, Want};
-use weir_cluster::{Config, Layout, LocalCluster, Role, Settings, Status};
+use weir_cluster::{Config, Layout, LedgerFiles, LocalCluster, Role, Settings, Status};
 use weir_kafka::{BatchReader, Client, Consumer, Producer, TopicPartition};
 use weir_meta::{Meta, Voters};
 use weir_servers::s3::S3Server;
@@ -76,6 +76,32 @@ fn every_bill_is_right_though_workers_the_coordinator_and_the_server_are_killed(
         present.iter().all(|file| !file.exists() || needed.iter().any(|name| file.ends_with(name)))
     };
     cluster.wait_until("the bucket to hold nothing old but what is needed", PATIENCE, is_swept).unwrap();
+}
+
+#[test]
+fn a_ledger_that_moves_to_the_bucket_is_cached_and_is_restored_from_a_backup_alone() {
+    let server = S3Server::start();
+    let cluster = cluster(&server.section(), false);
+    cluster.up().unwrap();
+    let run = |command: &str| succeed(cluster.dir(), command);
+    run("set interval 2s --dir .");
+    run("set ledger_files all --dir .");
+    run("load --dir . --meters 30000 --seconds 100 --speed 4");
+    assert!(run("verify --dir .").starts_with("Every bill is right"));
+    assert!(!ask(&cluster, ListLedgerObjects(ExtentId(0))).0.is_empty(), "the ledger has no object");
+    let nodes = cluster.processes().into_iter().filter(|process| process.role == Role::Ledger);
+    let mut files = nodes.flat_map(|node| std::fs::read_dir(node.dir).unwrap());
+    assert!(files.any(|file| file.unwrap().file_name().to_string_lossy().starts_with("cache-")));
+    fail(cluster.dir(), "set s3.prefix empty --dir .", "needs it. Copy all of the cluster's folder there first");
+
+    let (place, restored) = (tempfile::tempdir().unwrap(), tempfile::tempdir().unwrap());
+    run(&format!("backup --dir . --to {}", place.path().display()));
+    cluster.down().unwrap();
+    server.objects().iter().for_each(|object| std::fs::remove_file(object).unwrap());
+    run(&format!("restore --dir {} --from {} --take-over", restored.path().display(), place.path().display()));
+    let verdict = Command::new(WEIR).args(["verify", "--dir"]).arg(restored.path()).output().unwrap();
+    succeed(restored.path(), "down --dir .");
+    assert!(verdict.stdout.starts_with(b"Every bill is right"), "{verdict:?}");
 }
 
 #[test]
@@ -251,8 +277,9 @@ fn connections(section: &str) -> Connections {
 }
 
 fn cluster(section: &str, awaits_import: bool) -> LocalCluster {
-    let settings =
-        Settings { interval: Duration::from_millis(500), partitions: 3, awaits_import, ..Settings::default() };
+    // The job's archives then lie in the bucket, and no object has to stay there for a day.
+    let (interval, ledger_files) = (Duration::from_millis(500), LedgerFiles::Stores);
+    let settings = Settings { interval, partitions: 3, awaits_import, ledger_files, ..Settings::default() };
     let layout = Layout { machines: 3, workers: 2, connections: connections(section), settings, ..Layout::default() };
     LocalCluster::create_temporary(WEIR, &layout).unwrap()
 }

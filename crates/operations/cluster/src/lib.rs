@@ -53,6 +53,7 @@ pub use sockets::Socket;
 pub use status::{Outlook, Status};
 pub use usage::{Usage, UsageMeter};
 pub use weir_catalog::log::LogSize;
+pub use weir_catalog::settings::LedgerFiles;
 
 /// Tries `attempt` until it gives something, for at most `patience`.
 fn wait_for<T>(patience: Duration, mut attempt: impl FnMut() -> Option<T>) -> Option<T> {

@@ -159,7 +159,7 @@ async fn until_objects_can_be_named(site: &Site) -> Result<()> {
     waited.context("the cluster still waits for its bucket or its database: see `weir status`")?
 }
 
-/// Fails if `new` leads away from log that has moved to the bucket. Other keys for the same folder do not.
+/// Fails if `new` leads away from the log's or the ledger's objects. Other keys for the same folder do not.
 async fn check_log(site: &Site, meta: &Meta, new: &settings::Settings) -> Result<()> {
     let folder = |shared| Settings::from_catalog(shared).1.s3.map(|s3| (s3.endpoint, s3.region, s3.bucket, s3.prefix));
     let old = stored::settings(meta).await;

@@ -1,7 +1,6 @@
 //! Where state is durable.
 
 use std::any::Any;
-use std::collections::BTreeMap;
 use std::rc::Rc;
 use std::time::Duration;
 
@@ -136,16 +135,4 @@ pub enum StateError {
         /// What the decoder said.
         cause: crate::EncodingError,
     },
-}
-
-/// One span for each extent, which covers all of `spans` in it.
-pub(crate) fn cover_by_extent(spans: impl IntoIterator<Item = Span>) -> Vec<Span> {
-    let mut covers = BTreeMap::new();
-    for span in spans {
-        let cover: &mut Span = covers.entry(span.extent).or_insert(span);
-        let end = cover.end().max(span.end());
-        cover.offset = cover.offset.min(span.offset);
-        cover.length = end - cover.offset;
-    }
-    covers.into_values().collect()
 }

@@ -36,13 +36,14 @@ const CRASH_POINTS: [&str; 5] = [
 ///
 /// Then the cluster is closed, copied, destroyed and restored, while its clients run on. They must notice only a delay.
 pub async fn story_with_backups(simulation: Simulation) {
-    let shape = Shape { has_bucket: simulation.chance(0.3), ..Shape::draw(&simulation) };
+    let has_bucket = simulation.chance(0.3);
+    let shape = Shape::draw(&simulation).drawing_bucket(&simulation, has_bucket);
     story_of(simulation, shape).await;
 }
 
 /// The same, while the log moves to a bucket.
 pub async fn story_with_offloaded_backups(simulation: Simulation) {
-    let shape = Shape { has_bucket: true, ..Shape::draw(&simulation).offloading_log() };
+    let shape = Shape::draw(&simulation).offloading_log().drawing_bucket(&simulation, true);
     story_of(simulation, shape).await;
 }
 

@@ -9,7 +9,7 @@ use std::time::Duration;
 use async_trait::async_trait;
 use bytes::Bytes;
 use tokio::sync::oneshot;
-use weir_catalog::extents::{DeadObjects, ExtentId};
+use weir_catalog::extents::{DeletableObjects, ExtentId};
 use weir_catalog::job::JobState;
 use weir_catalog::settings::Settings;
 use weir_meta::Meta;
@@ -192,9 +192,9 @@ impl SimulatedBucket {
         }
     }
 
-    /// Waits until the objects that are dead now are gone.
+    /// Waits until the objects that may be deleted now are gone.
     pub(crate) async fn until_swept(&self, cluster: &Cluster) {
-        let dead = cluster.query(DeadObjects(self.ids())).await;
+        let dead = cluster.query(DeletableObjects(self.ids())).await;
         while self.ids().iter().any(|id| dead.contains(id)) {
             self.simulation.sleep(SECOND).await;
         }

@@ -239,17 +239,28 @@ impl Cluster {
 
     /// The SQL server needs threads, so the readers call the ledger's own reader, from inside its process.
     fn run_ledger(&self, machine: &Machine, output: Option<&Rc<Output>>) {
-        let period = self.shape.ledger_upkeep_period;
+        let (period, disk_bytes) = (self.shape.ledger_upkeep_period, self.shape.ledger_disk_bytes);
         let (simulation, output) = (self.simulation.clone(), output.cloned());
-        let curiosity = self.shape.curiosity;
+        let (curiosity, buckets) = (self.shape.curiosity, self.shape.has_bucket.then(|| self.buckets.clone()));
         self.run(machine, Role::Ledger, 0, None, async move |host, meta| {
-            let store = Store::new(host.clone(), meta.clone());
+            let store = match buckets.clone() {
+                Some(buckets) => buckets.store(&host, &meta).with_cache(disk_bytes),
+                None => Store::new(host.clone(), meta.clone()),
+            };
             let reader = weir_ledger::Reader::new(host.clone(), meta.clone(), store.clone());
             let settings = weir_ledger::Settings { period, ..weir_ledger::Settings::default() };
-            let maintenance = weir_ledger::maintain(weir_ledger::Reader::new(host, meta.clone(), store), settings);
+            // Only a reader that it shares with the queries is kept warm.
+            let own = || weir_ledger::Reader::new(host, meta.clone(), store);
+            let maintenance = weir_ledger::maintain(if buckets.is_some() { reader.clone() } else { own() }, settings);
             let reading = output.as_ref().map(|output| output.keep_reading(&simulation, &meta, reader, curiosity));
             futures::join!(maintenance, OptionFuture::from(reading))
         });
+    }
+
+    /// A reader of the ledger outside the cluster, with no cache.
+    pub fn reader(&self, meta: &Meta) -> weir_ledger::Reader {
+        let host = self.simulation.host();
+        weir_ledger::Reader::new(host.clone(), meta.clone(), self.buckets.clone().store(&host, meta))
     }
 
     fn run_job(&self, machine: &Machine, role: Role, index: u32, port: u16) {

@@ -1,10 +1,12 @@
-//! Log that moves to the bucket.
+//! Log that moves to the bucket, and files of the ledger that are written there.
 
 use std::rc::Rc;
 use std::time::Duration;
 
-use weir_catalog::extents::{ExtentId, ListOffloaded, Span};
-use weir_catalog::settings::ReadSettings;
+use weir_catalog::extents::{ExtentId, ListLedgerObjects, ListOffloaded, Span};
+use weir_catalog::plan::ReadPlan;
+use weir_catalog::settings::{ReadSettings, SettingsVersion};
+use weir_runtime::version::ClusterVersion;
 use weir_simulator::Simulation;
 use weir_store::{blocks, object_name};
 
@@ -26,5 +28,21 @@ pub(crate) async fn watch(simulation: Simulation, cluster: Rc<Cluster>) {
             let lost = cluster.query(ListOffloaded(ExtentId(0))).await.0.into_iter().find(|it| absent.contains(it));
             assert_eq!(lost, None, "the log needs an object that the bucket lacks");
         }
+        if cluster.query(ReadPlan).await.version >= ClusterVersion::THIRD {
+            check_ledger(&cluster).await;
+        }
+    }
+}
+
+/// An object that is needed both before and after a look at the bucket, under the same settings, was needed during it.
+async fn check_ledger(cluster: &Cluster) {
+    let (version, settings) = (cluster.query(SettingsVersion).await, cluster.query(ReadSettings).await);
+    let (mut absent, _) = cluster.query(ListLedgerObjects(ExtentId(0))).await;
+    let present = cluster.buckets.named_by(&settings.expect("the cluster was founded")).ids();
+    absent.retain(|object| !present.contains(object));
+    if !absent.is_empty() {
+        let lost = cluster.query(ListLedgerObjects(ExtentId(0))).await.0.into_iter().find(|it| absent.contains(it));
+        let is_current = cluster.query(SettingsVersion).await == version;
+        assert_eq!(lost.filter(|_| is_current), None, "the ledger needs an object that the bucket lacks");
     }
 }

@@ -70,7 +70,7 @@ impl Administrator {
         };
         let outcome = stored::change_settings(&meta, edit, check).await.map(drop);
         // A check of the bucket pauses the log's moves for as long as its session lasts.
-        if self.cluster.shape.offloads_log {
+        if self.cluster.shape.offloads_log || self.cluster.shape.has_bucket {
             host.spawn(meta.leave()).detach();
         }
         outcome
@@ -100,6 +100,10 @@ impl Administrator {
         match simulation.number(0..=6) {
             0 => _ = self.set(|settings| settings.interval = other.interval).await,
             1 => _ = self.set(|settings| (settings.log, settings.log_limits) = (other.log, other.log_limits)).await,
+            2 if shape.has_bucket && simulation.chance(0.5) => {
+                let ledger_files = crate::shape::draw_ledger_files(simulation);
+                _ = self.set(|settings| settings.ledger_files = ledger_files).await;
+            }
             2 => _ = self.set(|settings| settings.ledger = other.ledger).await,
             3 | 4 => _ = self.set(|settings| settings.job.clone_from(&other.job)).await,
             5 => {

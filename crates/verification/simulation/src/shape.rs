@@ -2,7 +2,7 @@ use std::time::Duration;
 
 use weir_catalog::log::{LogLimits, LogPolicy};
 use weir_catalog::plan::Survival;
-use weir_catalog::settings::Settings;
+use weir_catalog::settings::{LedgerFiles, Settings};
 use weir_engine::QueueBound;
 use weir_ledger::Retention;
 use weir_runtime::Address;
@@ -46,6 +46,8 @@ pub struct Shape {
     pub ledger_retention: Retention,
     /// How often a ledger node looks for files to merge.
     pub ledger_upkeep_period: Duration,
+    /// How large it takes its disk to be, which bounds its cache.
+    pub ledger_disk_bytes: u64,
     /// How much log a voter piles up before it takes a snapshot.
     pub voter_log_bytes: u64,
     /// The size of the pieces in which it writes and sends that.
@@ -85,6 +87,7 @@ impl Shape {
             curiosity: 0.05,
             ledger_retention: Retention::default(),
             ledger_upkeep_period: weir_ledger::Settings::default().period,
+            ledger_disk_bytes: 1 << 30,
             voter_log_bytes: 4 << 20,
             snapshot_piece_bytes: 64 << 10,
             socket_buffer_bytes: 256 << 10,
@@ -110,6 +113,15 @@ impl Shape {
     /// The same, with a log that settles within seconds, and then moves to the bucket.
     pub fn offloading_log(mut self) -> Shape {
         (self.offloads_log, self.log_policy.recode_ms, self.log.rewrite_interval) = (true, 1000, SECOND * 2);
+        self
+    }
+
+    /// The same, with a bucket if `has_bucket`. As a rule the ledger's files then go there too.
+    pub fn drawing_bucket(mut self, simulation: &Simulation, has_bucket: bool) -> Shape {
+        if has_bucket {
+            (self.has_bucket, self.job.ledger_files) = (true, draw_ledger_files(simulation));
+            self.ledger_disk_bytes = simulation.pick(&[0, 256 << 10, 1 << 30, 1 << 30]);
+        }
         self
     }
 
@@ -139,6 +151,7 @@ impl Shape {
             curiosity: simulation.pick(&[0.02, 0.05, 0.2]),
             ledger_retention: Retention { epochs, ..Retention::default() },
             ledger_upkeep_period: SECOND * simulation.pick(&[1, 3, 10]),
+            ledger_disk_bytes: 1 << 30,
             voter_log_bytes: simulation.pick(&[2 << 10, 16 << 10, 4 << 20]),
             snapshot_piece_bytes: simulation.pick(&[128, 1 << 10, 64 << 10]),
             socket_buffer_bytes: simulation.pick(&[100, 16 << 10, 256 << 10]),
@@ -178,6 +191,10 @@ impl Shape {
     pub fn voters(&self) -> usize {
         Survival::of_size(self.founders(), self.zones.min(self.founders())).voters()
     }
+}
+
+pub(crate) fn draw_ledger_files(simulation: &Simulation) -> LedgerFiles {
+    simulation.pick(&[LedgerFiles::All, LedgerFiles::All, LedgerFiles::Merged, LedgerFiles::Stores])
 }
 
 fn draw_job(simulation: &Simulation, zones: usize) -> weir_engine::Settings {

@@ -6,12 +6,11 @@ use std::time::Duration;
 use weir_catalog::ledger::{Head, ListPrepared};
 use weir_catalog::log::Retention;
 use weir_catalog::references::Miscounted;
-use weir_ledger::{Epoch, Reader};
+use weir_ledger::Epoch;
 use weir_meta::Meta;
 use weir_runtime::Task;
 use weir_runtime::faults::reached;
 use weir_simulator::Simulation;
-use weir_store::Store;
 
 use crate::copies::{CopyCheck, check_present};
 use crate::storm::Storm;
@@ -46,15 +45,16 @@ pub async fn story_with_import_in_parts(simulation: Simulation) {
 
 /// As any of the stories above, with snapshots in a bucket that has a storm of its own.
 pub async fn story_with_bucket(simulation: Simulation) {
-    let mut shape = Shape::draw(&simulation);
-    (shape.has_bucket, shape.job.awaits_import) = (true, simulation.chance(0.4));
+    let mut shape = Shape::draw(&simulation).drawing_bucket(&simulation, true);
+    shape.job.awaits_import = simulation.chance(0.4);
     shape.import_parts = simulation.pick(&[None, Some(2)]);
     story_of(simulation, shape).await;
 }
 
 /// As [`story`] or [`story_with_changes`], with snapshots and settled log in such a bucket.
 pub async fn story_with_offloading(simulation: Simulation) {
-    let shape = Shape { has_bucket: true, is_changeable: simulation.chance(0.3), ..Shape::draw(&simulation) };
+    let shape = Shape { is_changeable: simulation.chance(0.3), ..Shape::draw(&simulation) };
+    let shape = shape.drawing_bucket(&simulation, true);
     story_of(simulation, shape.offloading_log()).await;
 }
 
@@ -103,7 +103,7 @@ pub async fn story_with_little_memory(simulation: Simulation) {
     simulation.plant("tables-have-little-room");
     match simulation.number(0..=3) {
         0 => shape.job.awaits_import = true,
-        1 => shape.has_bucket = true,
+        1 => shape = shape.drawing_bucket(&simulation, true),
         _ => shape.is_changeable = true,
     }
     story_of(simulation, shape).await;
@@ -251,7 +251,7 @@ impl Trial {
         let watch_bucket = || simulation.host().spawn(cluster.bucket.clone().watch(cluster.clone()));
         let _watching_bucket = cluster.shape.has_bucket.then(watch_bucket);
         let watch_log = || simulation.host().spawn(offload::watch(simulation.clone(), cluster.clone()));
-        let _watching_log = cluster.shape.offloads_log.then(watch_log);
+        let _watching_log = (cluster.shape.offloads_log || cluster.shape.has_bucket).then(watch_log);
         Trial {
             simulation: simulation.clone(),
             input,
@@ -347,8 +347,7 @@ impl Trial {
         let host = simulation.host();
         let judge = async {
             let meta = Meta::join(&host, cluster.tool()).await;
-            let reader = Reader::new(host.clone(), meta.clone(), Store::new(host.clone(), meta));
-            output.judge(&reader, &input.history).await.expect("cannot read the ledger");
+            output.judge(&cluster.reader(&meta), &input.history).await.expect("cannot read the ledger");
             output.check_times(simulation);
         };
         simulation.within(EVENTUALLY, "the ledger to be read", judge).await;

@@ -5,18 +5,22 @@
 //!
 //! A day has hundreds of thousands of such objects. They are no longer extents, and each costs one bit here.
 
+use std::collections::BTreeSet;
+
 use serde::{Deserialize, Serialize};
 use weir_runtime::faults::planted;
 
 use super::{AllocateObject, ExtentId};
 use crate::paged::PagedMap;
-use crate::{Catalog, Command, Context};
+use crate::{Catalog, Command, Context, Query};
 
 const HOUR_MS: u64 = 3600 * 1000;
 /// Whole hours, after the one in which an object died.
 const GRACE_HOURS: u64 = 24;
 /// The most words that one tick forgets.
 const FORGOTTEN_AT_ONCE: usize = 512;
+/// One query looks at so many objects.
+const SEARCHED_OBJECTS: usize = 16 * 1024;
 
 /// Sets of objects, as words with a bit for each value of the counter in their ids.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -34,10 +38,17 @@ fn word_and_bit(object: ExtentId) -> (u64, u64) {
 }
 
 impl Grace {
-    pub fn note_death(&mut self, extent: ExtentId) {
+    fn is_alive(&self, extent: ExtentId) -> bool {
         let (word, bit) = word_and_bit(extent);
-        let Some(bits) = self.alive.get(&word).filter(|bits| extent.is_object() && *bits & bit != 0) else { return };
-        match bits & !bit {
+        extent.is_object() && self.alive.get(&word).is_some_and(|bits| bits & bit != 0)
+    }
+
+    pub fn note_death(&mut self, extent: ExtentId) {
+        if !self.is_alive(extent) {
+            return;
+        }
+        let (word, bit) = word_and_bit(extent);
+        match self.alive[&word] & !bit {
             0 => self.alive.remove(&word),
             others => self.alive.insert(word, others),
         };
@@ -84,12 +95,31 @@ impl Command for AllocateLedgerObject {
     }
 }
 
+/// Asks for some of the ledger's objects that more than their writers need, and so have been uploaded, from this one on.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct ListLedgerObjects(pub ExtentId);
+
+impl Query for ListLedgerObjects {
+    /// Those, and the object to go on from.
+    type Reply = (Vec<ExtentId>, Option<ExtentId>);
+
+    fn answer(&self, Catalog { extents, .. }: &Catalog) -> Self::Reply {
+        let held = BTreeSet::from_iter(extents.holds.iter().map(|(_, extent)| *extent));
+        let mut all = extents.extents.iter_from(self.0.max(ExtentId::FIRST_OBJECT));
+        let used = all.by_ref().take(SEARCHED_OBJECTS).filter(|(id, extent)| {
+            let others = u64::from(held.contains(id)) + u64::from(extents.spared.contains(**id));
+            extents.grace.is_alive(**id) && extent.references > others
+        });
+        (used.map(|(id, _)| *id).collect(), all.next().map(|(id, _)| *id))
+    }
+}
+
 #[cfg(test)]
 mod tests {
     use super::*;
+    use crate::Event;
     use crate::extents::{DeadObjects, DeletableObjects, DropHold};
     use crate::sessions::SessionId;
-    use crate::{Event, Query};
 
     #[test]
     fn an_object_of_the_ledger_is_deletable_a_day_after_its_death_and_any_other_at_once() {

@@ -31,6 +31,7 @@ mod objects;
 mod offload;
 mod passes;
 mod placement;
+mod readbacks;
 mod reading;
 mod repair;
 mod room;
@@ -55,7 +56,7 @@ pub use columns::Unindexed;
 pub use drain::{Load, LoadOf};
 pub use duties::{Duties, DutiesFrom, DutiesSince, Duty, News, NewsFor};
 pub use fitness::{Fitness, UnfitStores};
-pub use grace::AllocateLedgerObject;
+pub use grace::{AllocateLedgerObject, ListLedgerObjects};
 pub use losses::{LossOf, ObjectLoss, ReportObject};
 pub use objects::{
     AllocateObject, ClaimObjects, ClaimedObjects, DeadObjects, DeletableObjects, ForeignObjects, LastObject, Ownership,
@@ -66,6 +67,7 @@ pub use offload::{
     PauseOffloads, ReserveOffload,
 };
 pub use placement::Layout;
+pub use readbacks::{AskForReadback, DueReadbacks, FinishReadback, IsReadBack};
 pub use reading::{ListCopies, Locate, Location, Replica};
 pub use repair::{AbandonRepair, CanRepair, ClaimRepairs, FinishRepair, Repair, ReportDamage};
 pub use room::{InputLimit, InputRoom, ReadRoom, ReportRoom};
@@ -131,6 +133,8 @@ pub struct Extents {
     grace: grace::Grace,
     #[serde(default)]
     absences: absences::Absences,
+    #[serde(default)]
+    readbacks: readbacks::Readbacks,
 }
 
 /// Why a command may not name some bytes.
@@ -331,6 +335,7 @@ impl Extents {
 
     fn drop_hold(&mut self, session: SessionId, extent: ExtentId) {
         if self.holds.remove(&(session, extent)) {
+            self.readbacks.remove(&extent);
             self.seal(extent);
             self.release(extent);
         }

@@ -51,6 +51,9 @@ pub(super) struct Inherited {
 }
 
 impl ExtentId {
+    /// No object has a lower id, and every other extent has.
+    pub(super) const FIRST_OBJECT: ExtentId = ExtentId(OBJECT_MARK);
+
     /// Whether its bytes lie in a bucket.
     pub fn is_object(self) -> bool {
         self.0 & OBJECT_MARK != 0

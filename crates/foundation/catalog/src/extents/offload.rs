@@ -94,6 +94,11 @@ impl Extents {
     /// The settings may name another bucket now, which has none of the uploads.
     pub(crate) fn note_new_settings(&mut self) {
         self.drop_uploads(|_| !planted("offload-ignores-settings"));
+        self.readbacks.retain(|_, _| planted("merge-ignores-settings"));
+    }
+
+    pub(crate) fn are_offloads_paused(&self) -> bool {
+        !self.offloads.paused_by.is_empty()
     }
 
     pub(crate) fn references_of_offloads(&self) -> impl Iterator<Item = ExtentId> {
@@ -353,7 +358,8 @@ impl Command for FinishOffload {
     }
 }
 
-/// No extent leaves the stores until the sender's session ends. So what it finds in a bucket stays all that is needed.
+/// No extent leaves the stores until the sender's session ends, and the ledger takes no new object. So what it finds in a
+/// bucket stays all that the log and the ledger need.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub struct PauseOffloads;
 

@@ -1,3 +1,4 @@
+use std::collections::BTreeMap;
 use std::fmt;
 use std::ops::Range;
 
@@ -33,6 +34,18 @@ impl Span {
     /// The offset of the first byte after these.
     pub fn end(self) -> u64 {
         self.offset.saturating_add(self.length)
+    }
+
+    /// One span for each extent, which covers all of `spans` in it.
+    pub fn cover_by_extent(spans: impl IntoIterator<Item = Span>) -> Vec<Span> {
+        let mut covers = BTreeMap::new();
+        for span in spans {
+            let cover: &mut Span = covers.entry(span.extent).or_insert(span);
+            let end = cover.end().max(span.end());
+            cover.offset = cover.offset.min(span.offset);
+            cover.length = end - cover.offset;
+        }
+        covers.into_values().collect()
     }
 
     /// A part of these bytes, counted from their start.

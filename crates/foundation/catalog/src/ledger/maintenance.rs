@@ -181,7 +181,11 @@ impl Run {
 fn check_written(extents: &Extents, files: &[File], written: &[Span]) -> Result<BTreeSet<ExtentId>, Refusal> {
     check_files(extents, files)?;
     written.iter().try_for_each(|span| extents.check(*span)).map_err(|cause| Refusal::Files(cause.to_string()))?;
-    Ok(extents_of(files).into_iter().chain(written.iter().map(|span| span.extent)).collect())
+    let used = BTreeSet::from_iter(extents_of(files).into_iter().chain(written.iter().map(|span| span.extent)));
+    match used.iter().all(|&extent| extents.is_read_back(extent)) {
+        true => Ok(used),
+        false => Err(Refusal::Files("the cluster's settings are changing, and may name another bucket".into())),
+    }
 }
 
 fn finish(job_id: JobId, catalog: &mut Catalog, context: &Context, claim: Claim) {

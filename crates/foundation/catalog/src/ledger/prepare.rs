@@ -162,6 +162,9 @@ impl Prepare {
         if !self.tables.iter().flat_map(|table| &table.files).all(|file| is_written(file.span)) {
             return Err(Refusal::Files("one lies outside what was written".into()));
         }
+        if extents.are_offloads_paused() && self.written.iter().any(|span| span.extent.is_object()) {
+            return Err(Refusal::Files("the cluster is being led to another bucket".into()));
+        }
         let mut earlier = self.tables.iter().flat_map(|table| &table.needed).filter(|span| !is_written(**span));
         let checked = self.written.iter().try_for_each(|span| extents.check_confirm(*span));
         let checked = checked.and_then(|()| earlier.try_for_each(|span| extents.check(*span)));

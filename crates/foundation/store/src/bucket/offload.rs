@@ -7,8 +7,8 @@ use std::time::Duration;
 use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt, stream};
 use weir_catalog::extents::{
-    BLOCK_BYTES, DueOffers, DueOffloads, ExtentId, FinishOffload, IsOfferTaken, ListOffloaded, NoteUpload, OfferObject,
-    Offload, PauseOffloads, ReportObject, ReserveOffload, Span,
+    BLOCK_BYTES, DueOffers, DueOffloads, ExtentId, FinishOffload, IsOfferTaken, ListLedgerObjects, ListOffloaded,
+    NoteUpload, OfferObject, Offload, PauseOffloads, ReportObject, ReserveOffload, Span,
 };
 use weir_catalog::settings::{ReadSettings, Settings, SettingsVersion};
 use weir_meta::Meta;
@@ -80,17 +80,19 @@ impl Store {
         }
     }
 
-    /// Fails unless the bucket that `settings` name has every offloaded extent, at its full length.
+    /// Fails unless the bucket that `settings` name has every offloaded extent at its full length, and the ledger's objects.
     ///
-    /// That stays true for as long as this session lasts, since no more are offloaded until then.
+    /// That stays true for as long as this session lasts, since neither gets another object until then.
     pub async fn check_offloaded(&self, settings: &Settings) -> Result<(), ObjectError> {
         self.meta.execute(PauseOffloads).await;
-        let mut needed = list_offloaded(&self.meta).await;
+        let mut needed = list_sole_copies(&self.meta).await;
         if needed.is_empty() {
             return Ok(());
         }
         let bucket = self.open_bucket(settings).ok_or_else(|| {
-            ObjectError("some of the log is only in the bucket, and cannot move back to the stores".to_owned())
+            ObjectError(
+                "some of the log or the ledger is only in the bucket, and cannot move back to the stores".to_owned(),
+            )
         })?;
         bucket.check().await?;
         needed.sort_unstable();
@@ -202,11 +204,13 @@ impl Bucket {
             }
             let fate = match listed.get(&name) {
                 Some(&size) if size == blocks::stored_bytes(object.blocks().end) => continue,
+                Some(&size) if object.length == 0 && size > 0 && size % blocks::stored_bytes(1) == 0 => continue,
                 Some(_) => "has the wrong size",
                 None => "is missing",
             };
+            let user = if object.length == 0 { "ledger" } else { "log" };
             return Err(ObjectError(format!(
-                "the object {name} in {} {fate}, and the log needs it. Copy all of the cluster's folder there first",
+                "the object {name} in {} {fate}, and the {user} needs it. Copy all of the cluster's folder there first",
                 self.objects.location()
             )));
         }
@@ -214,11 +218,19 @@ impl Bucket {
     }
 }
 
-pub(super) async fn list_offloaded(meta: &Meta) -> Vec<Span> {
+/// The objects of the log, and those of the ledger. The catalog does not know how long the latter are, so they have no length.
+pub(super) async fn list_sole_copies(meta: &Meta) -> Vec<Span> {
     let (mut objects, mut rest) = (Vec::new(), Some(ExtentId(0)));
     while let Some(from) = rest {
         let (some, next) = meta.query(ListOffloaded(from)).await;
         objects.extend(some);
+        rest = next;
+    }
+    rest =
+        (meta.version() >= ClusterVersion::THIRD && !planted("ledger-objects-are-not-listed")).then_some(ExtentId(0));
+    while let Some(from) = rest {
+        let (some, next) = meta.query(ListLedgerObjects(from)).await;
+        objects.extend(some.into_iter().map(|extent| Span { extent, offset: 0, length: 0 }));
         rest = next;
     }
     objects

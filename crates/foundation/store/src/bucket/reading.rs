@@ -8,6 +8,7 @@ use futures::{StreamExt, stream};
 use weir_catalog::extents::{BLOCK_BYTES, DeadObjects, ExtentId, LossOf, ReportObject, Span};
 use weir_runtime::faults::{planted, reached};
 
+use super::retry::LEAST_PATIENCE;
 use super::{Bucket, ObjectError, READS_IN_FLIGHT};
 use crate::blocks;
 
@@ -88,6 +89,16 @@ impl Bucket {
     pub async fn check_end(&self, span: Span) -> Result<(), ObjectError> {
         let last_byte = Span { offset: span.end().max(1) - 1, length: 1, ..span };
         self.fetch_at_once(&plan(&[last_byte])[0]).await.map(drop)
+    }
+
+    /// As many of some `blocks` as `object` has, unchecked, if they come at the first try.
+    pub(crate) async fn try_read_blocks(&self, object: ExtentId, blocks: Range<u64>) -> Option<Bytes> {
+        let read = async {
+            let _turn = self.reads.acquire().await.ok().filter(|_| !self.is_failing())?;
+            let range = blocks::stored_bytes(blocks.start)..blocks::stored_bytes(blocks.end);
+            self.objects.get(&self.name_of(object), range).await.ok()?
+        };
+        self.host.timeout(LEAST_PATIENCE, read).await.ok()?
     }
 
     async fn fetch(&self, request: &Request) -> Result<Bytes, ObjectError> {

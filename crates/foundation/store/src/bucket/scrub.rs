@@ -7,7 +7,7 @@ use std::time::Duration;
 use weir_catalog::extents::{BLOCK_BYTES, DeadObjects, ExtentId, ForeignObjects, Span};
 use weir_runtime::faults::planted;
 
-use super::offload::{list_offloaded, parts_of};
+use super::offload::{list_sole_copies, parts_of};
 use super::{Bucket, PAGE};
 use crate::blocks;
 
@@ -37,7 +37,7 @@ impl Bucket {
         }
     }
 
-    /// The catalog knows the lengths of the log's objects. Those of the job's are taken from the listing.
+    /// The catalog knows the lengths of the log's objects. Those of the job's and the ledger's are taken from the listing.
     async fn objects_in_use(&self) -> Vec<Span> {
         let (mut objects, mut after) = (BTreeMap::<ExtentId, u64>::new(), None);
         loop {
@@ -52,7 +52,10 @@ impl Bucket {
             let Some((last, _)) = page.into_iter().nth(PAGE - 1) else { break };
             after = Some(last);
         }
-        objects.extend(list_offloaded(&self.meta).await.into_iter().map(|span| (span.extent, span.length)));
+        for Span { extent, length, .. } in list_sole_copies(&self.meta).await {
+            let listed = objects.entry(extent).or_default();
+            *listed = if length > 0 { length } else { 1.max(*listed) };
+        }
         objects.into_iter().map(|(extent, length)| Span { extent, offset: 0, length }).collect()
     }
 

@@ -1,6 +1,7 @@
 //! Writing and reading extents, from any process.
 
 mod appender;
+mod cache;
 mod directory;
 mod hedge;
 mod hold;
@@ -40,13 +41,14 @@ pub struct Store {
     hedges: Rc<Hedges>,
     tally: Rc<Tally>,
     bucket: Option<Rc<offloaded::BucketAccess>>,
+    caching: Option<cache::Caching>,
 }
 
 impl Store {
     /// A client whose extents are held by the session of `meta`.
     pub fn new(host: Host, meta: Meta) -> Store {
-        let (hedges, tally, bucket) = Default::default();
-        Store { directory: Directory::new(&host, &meta), hedges, tally, bucket, host, meta }
+        let (hedges, tally, bucket, caching) = Default::default();
+        Store { directory: Directory::new(&host, &meta), hedges, tally, bucket, caching, host, meta }
     }
 
     /// How its reads and writes get on.
@@ -97,7 +99,7 @@ impl Store {
     /// As [`Store::read`] for each span, in order. Small spans share one request to each store.
     pub async fn read_many(&self, spans: &[Span]) -> Result<Vec<Bytes>, ReadError> {
         let _pending = self.tally.begin();
-        let outcome = self.read_anywhere(spans).await;
+        let outcome = self.read_through_cache(spans).await;
         self.tally.reads.update(|count| count + 1);
         outcome
     }

@@ -11,7 +11,7 @@ use weir_catalog::settings::{ReadSettings, Settings};
 use weir_runtime::faults::reached;
 
 use super::{ReadError, Store, reader};
-use crate::{Bucket, ObjectError, Objects};
+use crate::{Bucket, ObjectError, ObjectReader, Objects};
 
 type Open = dyn Fn(&Settings) -> Option<Rc<dyn Objects>>;
 
@@ -55,13 +55,24 @@ impl Store {
                 .is_some_and(|it| it.latest.borrow().as_ref().is_some_and(|(_, bucket)| bucket.is_failing()))
     }
 
-    pub(crate) fn can_open_bucket(&self) -> bool {
+    /// Has its writes to the bucket that the settings now name wait for `reader`. See [`Bucket::set_reader`].
+    pub async fn set_object_reader(&self, reader: ObjectReader) {
+        self.current_bucket().await.into_iter().for_each(|bucket| bucket.set_reader(reader.clone()));
+    }
+
+    /// Whether it would use a bucket if the cluster had one.
+    pub fn can_open_bucket(&self) -> bool {
         self.bucket.is_some()
     }
 
     pub(crate) fn open_bucket(&self, settings: &Settings) -> Option<Bucket> {
         let objects = self.bucket.as_ref()?.open.as_ref()?(settings)?;
-        Some(Bucket::new(self.host.clone(), self.meta.clone(), Store { bucket: None, ..self.clone() }, objects))
+        Some(Bucket::new(
+            self.host.clone(),
+            self.meta.clone(),
+            Store { bucket: None, caching: None, ..self.clone() },
+            objects,
+        ))
     }
 
     /// Reads each span from where its extent is. That may change meanwhile, but only from the stores to the bucket.

@@ -78,7 +78,7 @@ impl Default for Settings {
             busy_broker_mib: 96,
             subnets: Vec::new(),
             kept_changes: Duration::from_secs(2 * 3600),
-            ledger_files: LedgerFiles::Stores,
+            ledger_files: LedgerFiles::All,
             worker_memory_mib: 1024,
             queue_time: None,
             queue_bytes: None,

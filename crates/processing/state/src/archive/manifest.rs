@@ -9,7 +9,6 @@ use weir_runtime::faults::planted;
 
 use super::run::{Run, SavedRun};
 use crate::encoding::decode;
-use crate::storage::cover_by_extent;
 use crate::{Holds, Key, StateError};
 
 /// A durable snapshot of an archive.
@@ -44,7 +43,7 @@ impl ArchiveSnapshot {
 impl ArchiveManifest {
     /// The bytes that a checkpoint with this manifest must keep alive, as one span for each extent.
     pub fn spans(&self) -> Vec<Span> {
-        cover_by_extent(self.runs.iter().flat_map(|run| run.spans.iter().copied()))
+        Span::cover_by_extent(self.runs.iter().flat_map(|run| run.spans.iter().copied()))
     }
 
     /// The worker's share of its runs' bytes.

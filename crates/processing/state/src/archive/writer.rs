@@ -15,7 +15,6 @@ use super::schema::{ArchiveKind, Schema};
 use super::summary::{SummaryBuilder, deadline_of_slot};
 use super::tree::Tree;
 use crate::encoding::encode_serde;
-use crate::storage::cover_by_extent;
 use crate::{FileWriter, Holds};
 
 /// A part ends early if its entries take less than this, so that its filter is made in little memory.
@@ -143,7 +142,7 @@ impl RunWriter {
             encode_serde(&self.written, &mut self.out);
             Directory::Stored(self.write().await, summary)
         };
-        let spans = cover_by_extent(self.written.iter().map(|part| part.span).chain([directory.span()]));
+        let spans = Span::cover_by_extent(self.written.iter().map(|part| part.span).chain([directory.span()]));
         let slots = self.slots.0..=self.slots.1;
         let run = Run::new(
             SavedRun { range, bytes: self.written_bytes, sequence, slots, last, directory, spans },

@@ -10,7 +10,6 @@ use weir_catalog::extents::Span;
 
 use super::paging::{Codecs, SheetCodec};
 use crate::pages::{Addresses, read_spans};
-use crate::storage::cover_by_extent;
 use crate::{Data, Key, StateError, Storage};
 
 const READS_IN_FLIGHT: usize = 4;
@@ -53,7 +52,7 @@ impl SavedSheet<Span> {
 impl TableManifest {
     /// The bytes that a checkpoint with this manifest must keep alive, as one span for each extent.
     pub fn spans(&self) -> Vec<Span> {
-        cover_by_extent(self.sheets.iter().flat_map(SavedSheet::spans))
+        Span::cover_by_extent(self.sheets.iter().flat_map(SavedSheet::spans))
     }
 
     /// How many bytes it takes to read all of it.

@@ -6,6 +6,7 @@
 mod added;
 mod cutter;
 mod policy;
+mod readback;
 mod rewrite;
 
 use std::cell::RefCell;
@@ -15,12 +16,14 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
-use weir_catalog::ledger::{Abandon, Claims, Refusal};
+use weir_catalog::ledger::{Abandon, Claims, EPOCH_OFFSETS, EPOCHS, Refusal};
+use weir_catalog::settings::{LedgerFiles, ReadSettings};
 use weir_meta::Meta;
 use weir_runtime::Host;
 use weir_runtime::faults::reached;
-use weir_store::{Appender, Store};
+use weir_store::{Appender, Haste, Store};
 
+use crate::DIRECTORY;
 use crate::read::{Reader, Snapshot};
 use crate::write::EXTENTS;
 use policy::{Work, due};
@@ -51,8 +54,12 @@ impl Default for Settings {
 
 /// Does this process's share of the ledger's maintenance, for as long as the process lives.
 ///
-/// It keeps `reader` up to date, so queries that share it need not wait for a first view.
+/// It keeps `reader` up to date, so queries that share it need not wait for a first view, nor for new files in the bucket.
 pub async fn maintain(reader: Reader, settings: Settings) {
+    futures::join!(keep_merging(&reader, settings), readback::keep_reading_back(&reader), reader.keep_warm());
+}
+
+async fn keep_merging(reader: &Reader, settings: Settings) {
     let (host, meta, store) = reader.handles();
     let maintainer = Rc::new(Maintainer { host, meta, store, settings, appenders: RefCell::default() });
     let slots = Arc::new(Semaphore::new(MOST_AT_ONCE));
@@ -60,7 +67,7 @@ pub async fn maintain(reader: Reader, settings: Settings) {
         // Random, so that the nodes take turns.
         let share = 0.5 + (maintainer.host.random() % 1024) as f64 / 1024.0;
         maintainer.host.sleep(maintainer.settings.period.mul_f64(share)).await;
-        let snapshot = reader.snapshot().await;
+        let snapshot = reader.snapshot().await.for_background();
         if due(snapshot.view(), &[]).is_empty() {
             continue;
         }
@@ -78,7 +85,8 @@ struct Maintainer {
     store: Store,
     settings: Settings,
     /// One for each table, so that a small file that stays does not keep an extent of large ones that have gone.
-    appenders: RefCell<BTreeMap<String, Rc<Appender>>>,
+    /// And one more if its files go to the bucket first.
+    appenders: RefCell<BTreeMap<(String, bool), Rc<Appender>>>,
 }
 
 impl Maintainer {
@@ -102,8 +110,22 @@ impl Maintainer {
         self.meta.execute(Abandon(work.claim)).await;
     }
 
-    fn appender(&self, table: &str) -> Rc<Appender> {
-        let mut appenders = self.appenders.borrow_mut();
-        Rc::clone(appenders.entry(table.into()).or_insert_with(|| Rc::new(self.store.appender(EXTENTS))))
+    async fn appender(&self, table: &str) -> Rc<Appender> {
+        let uses_bucket = self.uses_bucket(table).await;
+        if uses_bucket {
+            self.store.set_object_reader(readback::other_nodes(self.host.clone(), self.meta.clone())).await;
+        }
+        let new = || match self.store.appender(EXTENTS) {
+            appender if uses_bucket => Rc::new(appender.bucket_first(Haste::Background).for_ledger()),
+            appender => Rc::new(appender),
+        };
+        Rc::clone(self.appenders.borrow_mut().entry((table.into(), uses_bucket)).or_insert_with(new))
+    }
+
+    /// The ledger's own tables are small, and tell clients how far the job has got even while the bucket is away.
+    async fn uses_bucket(&self, table: &str) -> bool {
+        self.store.can_open_bucket()
+            && ![EPOCHS, EPOCH_OFFSETS, DIRECTORY].contains(&table)
+            && self.meta.query(ReadSettings).await.is_some_and(|it| it.ledger_files != LedgerFiles::Stores)
     }
 }

@@ -15,7 +15,7 @@ use super::policy::Work;
 use crate::column::Batch;
 use crate::error::ReadError;
 use crate::file::{FileSink, Listed, stored_columns};
-use crate::read::{Input, Piece, Role, Selection, Slices, Snapshot, Stream, plan_piece, record_columns};
+use crate::read::{Input, Piece, Role, Selection, Slices, Snapshot, Stream, objects_of, plan_piece, record_columns};
 
 /// A run with more files than this lists them in indexes, to keep the catalog small.
 const MOST_UNINDEXED_FILES: usize = 2;
@@ -45,9 +45,12 @@ impl Maintainer {
             hides_deleted: inputs[0].id == table.current()[0].id || planted("ledger-forgets-deletes"),
         };
         let role = if table.schema.is_keyed() { Role::Merged } else { Role::Alone };
-        let files = snapshot.files(&table.schema, &inputs, |_| true).await?.into_iter().flatten();
-        let stream = Stream::from(Vec::from_iter(files.map(|listed| Input { listed, role })));
-        let appender = self.appender(&work.claim.table);
+        let files = snapshot.files(&table.schema, &inputs, |_| true).await?;
+        // A merge reads all writers' files a little at a time, which would take many requests for each of their objects.
+        let of_writers = inputs.iter().zip(&files).filter(|(run, _)| !run.id.merged).flat_map(|(_, files)| files);
+        snapshot.store().prefetch(objects_of(of_writers)).await;
+        let stream = Stream::from(Vec::from_iter(files.into_iter().flatten().map(|listed| Input { listed, role })));
+        let appender = self.appender(&work.claim.table).await;
         let mut sink = FileSink::new(&appender);
         self.rewrite(snapshot, plan_piece(selection, &[stream], None, &Slices::all(1)), &table.schema, &mut sink)
             .await?;
@@ -81,7 +84,7 @@ impl Maintainer {
     }
 
     pub(super) async fn archive(&self, snapshot: &Snapshot, work: &Work) -> Result<(), Failure> {
-        let (view, appender) = (snapshot.view(), self.appender(EPOCHS));
+        let (view, appender) = (snapshot.view(), self.appender(EPOCHS).await);
         let mut sink = FileSink::new(&appender);
         let [epochs, offsets] = [EPOCHS, EPOCH_OFFSETS].map(|name| {
             let columns = record_columns(name, &view.unarchived).expect("this table is made of records");

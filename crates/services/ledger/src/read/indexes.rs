@@ -6,8 +6,8 @@ use std::rc::Rc;
 
 use weir_catalog::extents::{ExtentId, Span};
 use weir_catalog::ledger::{File, Run};
-use weir_store::Store;
 
+use super::Snapshot;
 use crate::error::ReadError;
 use crate::file::{Listed, decode_index};
 
@@ -28,7 +28,7 @@ impl Indexes {
     /// For each run, those of its files that are `wanted`, in order.
     pub async fn files(
         &self,
-        store: &Store,
+        snapshot: &Snapshot,
         runs: &[&Run],
         wanted: impl Fn(&File) -> bool,
     ) -> Result<Vec<Vec<Listed>>, ReadError> {
@@ -40,7 +40,7 @@ impl Indexes {
             if spans.is_empty() {
                 return Ok(lists);
             }
-            let indexes = self.load(store, spans).await?;
+            let indexes = self.load(snapshot, spans).await?;
             for list in &mut lists {
                 for entry in std::mem::take(list) {
                     if !entry.file.is_index {
@@ -58,12 +58,16 @@ impl Indexes {
         }
     }
 
-    async fn load(&self, store: &Store, mut spans: Vec<Span>) -> Result<BTreeMap<Place, Rc<[Listed]>>, ReadError> {
+    async fn load(
+        &self,
+        snapshot: &Snapshot,
+        mut spans: Vec<Span>,
+    ) -> Result<BTreeMap<Place, Rc<[Listed]>>, ReadError> {
         let cached = |span: &Span| self.cached.borrow().get(&place(*span)).map(|files| (place(*span), files.clone()));
         let mut loaded: BTreeMap<_, _> = spans.iter().filter_map(cached).collect();
         spans.retain(|span| !loaded.contains_key(&place(*span)));
         for spans in spans.chunks(INDEXES_PER_READ) {
-            for (span, bytes) in spans.iter().zip(store.read_many(spans).await?) {
+            for (span, bytes) in spans.iter().zip(snapshot.read(spans).await?) {
                 let files: Rc<[Listed]> = decode_index(&bytes, *span)?.into();
                 self.remember(place(*span), Rc::clone(&files));
                 loaded.insert(place(*span), files);

@@ -9,6 +9,7 @@ mod reader;
 mod relation;
 mod snapshot;
 mod view;
+mod warming;
 
 pub use decoder::Decoder;
 pub(crate) use layers::{Input, Layer, Role, first_rows};
@@ -18,3 +19,4 @@ pub use reader::Reader;
 pub use relation::Relation;
 pub use snapshot::{EpochFilter, Scan, Snapshot};
 pub(crate) use view::{TableView, View, record_columns};
+pub(crate) use warming::objects_of;

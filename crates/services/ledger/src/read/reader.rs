@@ -12,6 +12,7 @@ use weir_runtime::{Host, Task};
 use weir_store::Store;
 
 use super::indexes::Indexes;
+use super::warming::Interests;
 use super::{Snapshot, View};
 
 /// Retired files wait about this long for each reader to move its pin.
@@ -27,8 +28,9 @@ pub struct Reader(pub(super) Rc<Shared>);
 pub(super) struct Shared {
     pub host: Host,
     pub meta: Meta,
-    pub store: Store,
+    pub store: Rc<Store>,
     pub indexes: Indexes,
+    pub interests: Interests,
     id: u64,
     pinned: Cell<Option<Version>>,
     latest: RefCell<Rc<View>>,
@@ -47,8 +49,9 @@ impl Reader {
             id: host.random(),
             host,
             meta,
-            store,
+            store: Rc::new(store),
             indexes: Indexes::default(),
+            interests: Interests::default(),
             pinned: Cell::new(None),
             latest: RefCell::default(),
             incomplete: Mutex::new(Some(View::default())),
@@ -58,7 +61,7 @@ impl Reader {
     }
 
     pub(crate) fn handles(&self) -> (Host, Meta, Store) {
-        (self.0.host.clone(), self.0.meta.clone(), self.0.store.clone())
+        (self.0.host.clone(), self.0.meta.clone(), Store::clone(&self.0.store))
     }
 
     /// The ledger as it is now: it has every epoch that was visible anywhere before this call began.

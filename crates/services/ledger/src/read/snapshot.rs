@@ -2,6 +2,7 @@
 
 use std::rc::Rc;
 use std::sync::Arc;
+use std::time::Duration;
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
@@ -9,10 +10,13 @@ use weir_catalog::extents::Span;
 use weir_catalog::incarnations::{EpochGap, LogGap};
 use weir_catalog::job::Epoch;
 use weir_catalog::ledger::{Bounds, EPOCH_OFFSETS, EPOCHS, EpochRecord, File, LOG_GAPS, Run, TableSchema};
+use weir_runtime::Backoff;
+use weir_store::Store;
 
 use super::layers::{Layer, all_rows, first_rows, newest_rows};
 use super::view::gap_columns;
 use super::{Piece, Reader, Relation, Selection, Slices, Stream, TableView, View, plan_piece, record_columns};
+use crate::DIRECTORY;
 use crate::column::Value;
 use crate::error::ReadError;
 use crate::file::Listed;
@@ -20,11 +24,17 @@ use crate::order::{ranks_of, token};
 
 /// After a loss, a reader that is this far ahead has its epoch from another incarnation, and is not just waiting for it.
 const FURTHEST_AHEAD: u64 = 1000;
+/// A merge then leaves its work to another node, which may have a better way to the bucket.
+const BACKGROUND_PATIENCE: Duration = Duration::from_secs(30);
+const RETRIES: Backoff = Backoff::new(Duration::from_millis(100), Duration::from_secs(2));
 
 /// All tables as of one epoch. Its files stay for as long as it is held, whatever maintenance does. Clones are cheap.
 #[derive(Clone)]
 pub struct Snapshot {
     reader: Reader,
+    store: Rc<Store>,
+    /// For how long a read is tried again while the bucket fails.
+    patience: Duration,
     view: Rc<View>,
     epoch: Epoch,
     is_chosen: bool,
@@ -80,7 +90,23 @@ struct Target<'a> {
 
 impl Snapshot {
     pub(super) fn at_head(reader: Reader, view: Rc<View>) -> Self {
-        Self { reader, epoch: view.head, view, is_chosen: false }
+        Self {
+            store: Rc::clone(&reader.0.store),
+            patience: Duration::MAX,
+            reader,
+            epoch: view.head,
+            view,
+            is_chosen: false,
+        }
+    }
+
+    /// The same, for work in the background. Its files soon leave the cache, and it gives up on a bucket that fails.
+    pub(crate) fn for_background(self) -> Self {
+        Self { store: Rc::new(self.store.reading_once()), patience: BACKGROUND_PATIENCE, ..self }
+    }
+
+    pub(crate) fn store(&self) -> &Store {
+        &self.store
     }
 
     /// The epoch that it shows, which is `max(epoch)` of `epochs`. It is 0 before the first commit.
@@ -228,6 +254,9 @@ impl Snapshot {
             return Ok(plan_piece(selection, &[], None, &scan.slices));
         }
         let files = self.files(&table.schema, &runs, is_wanted).await?;
+        if table.schema.name != DIRECTORY && files.iter().flatten().any(|it| it.file.span.extent.is_object()) {
+            self.reader.0.interests.note(&table.schema.name, self.reader.0.host.now());
+        }
         let layers = runs.iter().zip(files).map(|(run, files)| Layer::of(run, files));
         let has_values = |listed: &Listed| {
             let values = |column: usize| listed.chunks.get(*relation.stored.get(column)?)?.values;
@@ -247,12 +276,21 @@ impl Snapshot {
         Ok(plan_piece(selection, &streams, recorded, &scan.slices))
     }
 
-    /// Fetches one of a piece's [reads](Piece::reads).
+    /// Fetches one of a piece's [reads](Piece::reads). It waits for a bucket that is failing, as for stores that are away.
     pub async fn read(&self, spans: &[Span]) -> Result<Vec<Bytes>, ReadError> {
         if spans.is_empty() {
             return Ok(Vec::new());
         }
-        Ok(self.reader.0.store.read_many(spans).await?)
+        let (host, mut retries) = (&self.reader.0.host, RETRIES);
+        let began = host.now();
+        loop {
+            match self.store.read_many(spans).await {
+                Err(weir_store::ReadError::Offloaded { .. }) if host.now() - began < self.patience => {
+                    host.sleep(retries.next_pause()).await
+                }
+                outcome => return Ok(outcome?),
+            }
+        }
     }
 
     /// Runs a whole scan on this thread, and returns its rows. For tests and small tables.
@@ -275,7 +313,7 @@ impl Snapshot {
         runs: &[&Run],
         wanted: impl Fn(&File) -> bool,
     ) -> Result<Vec<Vec<Listed>>, ReadError> {
-        let mut files = self.reader.0.indexes.files(&self.reader.0.store, runs, wanted).await?;
+        let mut files = self.reader.0.indexes.files(self, runs, wanted).await?;
         files.iter_mut().flatten().try_for_each(|listed| listed.fill(schema))?;
         Ok(files)
     }

@@ -91,14 +91,17 @@ impl Ledger {
             schema.validate().map_err(|problem| Refusal::InvalidSchema { table: schema.name.clone(), problem })?;
         }
         let early = early_appends(&buffers);
+        let mut on_stores = None;
         loop {
-            let mut sink = FileSink::new(&self.extents.appender);
+            let appender = on_stores.take();
+            let mut sink = FileSink::new(appender.as_ref().unwrap_or(&self.extents.appender));
             let staged = self.stage(&buffers, &mut sink, carrier.take()).await;
             let (tables, chains, carried) =
                 staged.map_err(|error| Refusal::Files(format!("parked rows cannot be read: {error}")))?;
             self.find_early(&early).await?;
             let written = [early.clone(), sink.written()].concat();
             let last_extent = written.last().map(|span| span.extent).filter(|extent| !extent.is_object());
+            let needs_stores = appender.is_some() || written.iter().any(|span| span.extent.is_object());
 
             crash_point("ledger-before-prepare");
             match self.meta.execute(Prepare { id, tables, written }).await {
@@ -110,11 +113,12 @@ impl Ledger {
                     return Ok(());
                 }
                 // The extent was sealed under this writer, as when one of its stores has gone. Or a file was linked
-                // to one that has been deleted. The next attempt links to none.
+                // to one that has been deleted. The next attempt links to none. Or the catalog takes no object just now.
                 Err(Refusal::Files(_)) => {
                     reached("ledger-prepare-rewritten");
                     self.check_early(&early).await?;
                     last_extent.into_iter().for_each(|extent| self.extents.appender.abandon(extent));
+                    on_stores = needs_stores.then(|| self.store.appender(EXTENTS));
                 }
                 Err(refusal) => return Err(refusal),
             }

@@ -125,7 +125,8 @@ struct World {
 
 impl World {
     async fn found(simulation: &Simulation) -> World {
-        let mut shape = Shape { is_changeable: true, has_bucket: simulation.chance(0.3), ..Shape::draw(simulation) };
+        let has_bucket = simulation.chance(0.3);
+        let mut shape = Shape { is_changeable: true, ..Shape::draw(simulation) }.drawing_bucket(simulation, has_bucket);
         if simulation.chance(0.6) {
             shape = shape.offloading_log();
         }

@@ -8,7 +8,6 @@ use weir_engine::stored::{self, Lookup};
 use weir_ledger::{EpochFilter, ReadError, Reader, Snapshot};
 use weir_meta::Meta;
 use weir_runtime::faults::reached;
-use weir_store::Store;
 
 use super::job::{TOPIC, TOTALS};
 use super::model::{Input, Offsets, Savepoint, Sighting, covers};
@@ -149,9 +148,7 @@ impl World {
     /// Says whether it got an answer. Only the end of its session, or a file with no sound replica at hand, excuses that.
     async fn read_totals(&self, choice: Choice) -> bool {
         let read = async |meta: &Meta| {
-            let host = self.simulation.host();
-            let reader = Reader::new(host.clone(), meta.clone(), Store::new(host, meta.clone()));
-            let Err(error) = self.read_snapshot(&reader, choice).await else { return true };
+            let Err(error) = self.read_snapshot(&self.cluster.reader(meta), choice).await else { return true };
             // A reader whose session has ended has lost its pins, and learns so here.
             meta.query(Head).await;
             let is_damage = matches!(error, ReadError::Store(weir_store::ReadError::Corrupt { .. }));

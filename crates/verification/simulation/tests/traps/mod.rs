@@ -7,6 +7,7 @@ mod bucket_copies;
 mod bucket_incarnations;
 mod bucket_outages;
 mod decisions;
+mod ledger_in_bucket;
 mod lost_objects;
 mod offload;
 mod overlap;
