@@ -5,12 +5,13 @@
 
 mod added;
 mod cutter;
+mod locality;
 mod policy;
 mod readback;
 mod rewrite;
 
 use std::cell::RefCell;
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::rc::Rc;
 use std::sync::Arc;
 use std::time::Duration;
@@ -63,19 +64,26 @@ async fn keep_merging(reader: &Reader, settings: Settings) {
     let (host, meta, store) = reader.handles();
     let maintainer = Rc::new(Maintainer { host, meta, store, settings, appenders: RefCell::default() });
     let slots = Arc::new(Semaphore::new(MOST_AT_ONCE));
+    // The merges that it has left to nearer nodes at its last look, and at the one before. It waits no longer than that.
+    let mut left = [BTreeSet::new(), BTreeSet::new()];
     loop {
         // Random, so that the nodes take turns.
         let share = 0.5 + (maintainer.host.random() % 1024) as f64 / 1024.0;
         maintainer.host.sleep(maintainer.settings.period.mul_f64(share)).await;
         let snapshot = reader.snapshot().await.for_background();
+        let [last, earlier] = std::mem::take(&mut left);
         if due(snapshot.view(), &[]).is_empty() {
             continue;
         }
         for work in due(snapshot.view(), &maintainer.meta.query(Claims).await) {
-            if let Ok(slot) = Arc::clone(&slots).try_acquire_owned() {
+            let key = (work.claim.table.clone(), work.inputs.first().map(|run| run.id));
+            if !earlier.contains(&key) && locality::is_nearer_to_others(&maintainer.meta, &work).await {
+                left[0].insert(key);
+            } else if let Ok(slot) = Arc::clone(&slots).try_acquire_owned() {
                 maintainer.host.spawn(Rc::clone(&maintainer).perform(snapshot.clone(), work, slot)).detach();
             }
         }
+        left[1] = last;
     }
 }
 
