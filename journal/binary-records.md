@@ -26,9 +26,16 @@ A block with the new kinds of cells has format 2, and is written from cluster ve
 
 ## What it gains
 
-READINGS
+750,786 jittered readings of 50,000 meters (seed 8123) were sent by librdkafka with lz4, in batches of 600, and read back with the same bytes. This is one copy of the settled log, with its dictionary.
 
-These were encoded by `fastavro` and Google's `protobuf`, with Confluent's header, in blocks of 600, and recoded with their dictionaries counted. The first six are the data sets of the Python package `vega_datasets`. The code was written before any of them was looked at.
+| bytes a reading | JSON | Avro | with Confluent's header | Protocol Buffers | with the header |
+| --- | --- | --- | --- | --- | --- |
+| before | 3.76 | 33.5 | 54.7 | 14.0 | 34.6 |
+| after | 3.77 | 3.75 | 3.75 | 3.76 | 3.76 |
+
+On the data below, splitting took one to four times as long as keeping values whole, on a busy computer.
+
+Other records were encoded by `fastavro` and Google's `protobuf`, with Confluent's header, in blocks of 600, and recoded with their dictionaries counted. The first six are the data sets of the Python package `vega_datasets`. The code was written before any of them was looked at.
 
 | bytes a record | JSON | Avro: whole; at the first try; now | Protocol Buffers: the same |
 | --- | --- | --- | --- |

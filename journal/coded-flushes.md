@@ -40,7 +40,7 @@ Flushes that are over an eighth new keys go to an extent of their own, so that a
 
 ## What it gains
 
-`weir bench --jitter --interval 1s --workers 0 --seed 5521`, with 4 million meters, beside the commit before. One pair, at the same time.
+`weir bench --jitter --interval 1s --workers 0 --seed 5521`, with 4 million meters, beside a build from before it. One pair, at the same time.
 
 | for each reading | before | after |
 | --- | --- | --- |
