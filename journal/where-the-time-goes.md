@@ -131,3 +131,7 @@ Wide first windows were not kept, since credit that a slow receiver has given ca
 | a slow or absent bucket or store | Reading ahead ends after 2 s, and the records ask for the rest as before |
 | state beyond memory | Nothing is read ahead |
 | a crash, a rescale, an upgrade or a restore | They store nothing, and change no message. Each generation begins without a forecast |
+
+## The second table
+
+The question for this run: with those three changes, [fewer witnesses](old-disks.md), shorter timers, coded flushes and relays, what sets the lag now, at 1 s and at 500 ms, and through the loss of a machine and of a zone? And is every bill right?
