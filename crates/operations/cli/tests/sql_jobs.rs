@@ -218,6 +218,12 @@ fn an_upgrade_whose_view_fails_leaves_the_old_one_serving_until_it_is_cancelled_
     succeed(&dir, upgrade);
     assert_eq!(run("ask 'SELECT sum FROM v'"), "13");
     fail(&dir, cancel, "no upgrade is staged");
+
+    // A view that fails does not hide that its successor does.
+    write("n / 0");
+    run("weir upgrade --dir data --job job.sql --drop 'way back'");
+    write("(n + 1) / 0");
+    fail(&dir, upgrade, "the upgrade's view v fails");
 }
 
 #[test]

@@ -283,7 +283,7 @@ impl BatchOperator for Judging {
         });
         // A sink comes right after its view.
         let mut stopped = Vec::from_iter(stopped);
-        stopped.dedup_by(|one, other| one.name == other.name);
+        stopped.dedup_by(|one, other| one.name == other.name && one.cause == other.cause);
         self.stopped.replace(stopped);
         for &part in self.staged.keys().filter(|_| !planted("staged-output-holds-nothing-back")) {
             problems[part] = Some(catching_up.clone());
