@@ -134,4 +134,4 @@ Wide first windows were not kept, since credit that a slow receiver has given ca
 
 ## The second table
 
-The question for this run: with those three changes, [fewer witnesses](old-disks.md), shorter timers, coded flushes and relays, what sets the lag now, at 1 s and at 500 ms, and through the loss of a machine and of a zone? And is every bill right?
+The question for this run: with those three changes, [fewer witnesses](jury.md), shorter timers, coded flushes and relays, what sets the lag now, at 1 s and at 500 ms, and through the loss of a machine and of a zone? And is every bill right?
