@@ -50,6 +50,7 @@ ones to quote.
 | [named-epochs](named-epochs.md) | how a name keeps an epoch, and what room that takes |
 | [columns](columns.md) | why the log stores templates and columns, and what each reader pays |
 | [small-requests](small-requests.md) | the roofline of a small request, reading in rounds, and other cores |
+| [small-producers](small-producers.md) | two ways in which thousands of producers made a broker flush back to back |
 | [flushes](flushes.md) | what a flush costs, and when to make one |
 | [recoding](recoding.md) | a dictionary of keys for sealed log, and the codec's rivals |
 | [binary-records](binary-records.md) | Avro and Protocol Buffers as columns, with no schema |

@@ -13,11 +13,11 @@ A reading is 10 bytes as columns, and under 4 with the dictionary, so the cheape
 | --- | --- | --- | --- |
 | before (two runs) | 29.6; 30.8 | 0 | 5.9; 6.1 |
 | a broker in the zone relays columns, and leaders follow readers (two runs) | 0 | 8.3; 8.5 | 0 |
-| the relay also uses the dictionary | 0 | 4.3 | 0 |
+| the relay also uses the dictionary (three runs) | 0 | 4.3; 4.1; 3.8 | 0 |
 
 The first two changes were measured in one build. Each has columns of its own, so their gains do not mix: 21 bytes or $0.42 a billion, and 6 bytes or $0.12.
 They cost CPU. In the one pair that ran at the same moment, brokers took 0.22 cores in place of 0.17, and stores 0.12 in place of 0.11. That is under a cent a billion.
-The dictionary saves 4 bytes more, or $0.08, once it is warm: that run measured its last 40 s of 80. With it and with coded flushes, brokers took 0.64 cores and 1.4 GB in all, against 0.29 and 0.35 GB with neither.
+The dictionary saves 4 bytes more, or $0.08, once it is warm: those runs measured their second half. With it and with coded flushes, brokers took 0.50 cores and 1.3 GB in all, against 0.29 and 0.35 GB with neither. The two were not measured apart.
 
 ## The relay
 
@@ -76,4 +76,4 @@ In two runs of 130 s they wrote 975,622 records through 28 pauses of a broker, t
 - Small batches save nothing. To gather several producers' batches into one block, the leader would have to split it again whenever one of them is a retry.
 - A relaying broker holds the dictionaries of all partitions that it relays, up to half of its room for keys.
 - A consumer in a zone makes its broker ask the catalog every 0.1 s, and read from the stores.
-- The wait for an acknowledgement could not be compared on this computer.
+- The wait for an acknowledgement could not be compared on this computer. The calmest run, at a load average of 50 and with a build that was not fully optimised, had 0.21 s at the median and 0.40 s at p99, where 0.3 s is the aim. A request now waits for the slowest of all leaders.
