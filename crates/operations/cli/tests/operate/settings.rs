@@ -174,10 +174,10 @@ fn a_copy_of_the_bucket_must_have_its_objects_to_their_ends() {
     let (server, cluster) = (S3Server::start(), three_machines(""));
     let dir = cluster.dir();
     succeed(dir, &format!("set s3 {} --dir .", inline(&server.section())));
-    let readings =
-        r#"seq 50000 | awk '{ printf "0\treadings\t%d\t0\t{\"meter\":%d,\"at\":20,\"milli_wh\":1}\n", $1, $1 }'"#;
-    crate::operate::upgrade::load(dir, readings);
+    let readings = r#"seq 200000 | awk '{ printf "0\treadings\t%d\t0\t{\"meter\":%d,\"at\":20,\"milli_wh\":%d}\n", $1, $1, rand() * 50000 }'"#;
+    // One checkpoint then has all the state, so each worker's is large enough for the bucket.
     succeed(dir, "set interval 1h --dir .");
+    crate::operate::upgrade::send(dir, readings);
     succeed(dir, "savepoint take --dir . last");
 
     // Each keeps its first block, so a check of only that would pass.
