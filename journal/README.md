@@ -57,6 +57,7 @@ ones to quote.
 | [coded-flushes](coded-flushes.md) | coding with the dictionary before a flush leaves the broker, and when a second pass still pays |
 | [recoding-attacked](recoding-attacked.md) | a second reader's finds in recoding and the bucket |
 | [log-in-a-bucket](log-in-a-bucket.md) | an extent keeps its id when it moves; six guards |
+| [ledger-in-a-bucket](ledger-in-a-bucket.md) | rows and merges in the bucket, a day of grace at a bit an object, and the nodes' caches |
 | [patterns](patterns.md) | the broker's profile, and quicker ways to split integers |
 | [room-for-input](room-for-input.md) | slowing and refusing producers, and foretelling the time that is left |
 | [kafka-tools](kafka-tools.md) | retention for each topic and compaction, on extents that topics share |
