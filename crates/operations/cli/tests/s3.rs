@@ -3,12 +3,13 @@
 use std::collections::BTreeSet;
 use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher};
 use std::ops::Range;
+use std::path::PathBuf;
 use std::process::Command;
 use std::time::Duration;
 
 use weir::Connections;
 use weir_catalog::Query;
-use weir_catalog::extents::{Census, ExtentId, ListLedgerObjects, Locate};
+use weir_catalog::extents::{Census, ExtentId, LastObject, ListLedgerObjects, Locate};
 use weir_catalog::job::{Job, JobState};
 use weir_catalog::log::{ConfigureTopic, FindRecords, Survey, Want};
 use weir_cluster::{Config, Layout, LedgerFiles, LocalCluster, Role, Settings, Status};
@@ -76,6 +77,50 @@ fn every_bill_is_right_though_workers_the_coordinator_and_the_server_are_killed(
         present.iter().all(|file| !file.exists() || needed.iter().any(|name| file.ends_with(name)))
     };
     cluster.wait_until("the bucket to hold nothing old but what is needed", PATIENCE, is_swept).unwrap();
+}
+
+#[test]
+fn large_epochs_go_to_the_bucket_and_to_the_stores_while_its_server_is_dead() {
+    let mut server = S3Server::start();
+    let settings = Settings { interval: Duration::from_secs(2), ledger_files: LedgerFiles::All, ..Settings::default() };
+    let layout =
+        Layout { machines: 3, workers: 2, connections: connections(&server.section()), settings, ..Layout::default() };
+    let cluster = LocalCluster::create_temporary(WEIR, &layout).unwrap();
+    cluster.up().unwrap();
+    let dir = cluster.dir().display();
+    let load = format!("load --dir {dir} --meters 60000 --seconds 900 --speed 3");
+    let mut load = Command::new(WEIR).args(load.split(' ')).spawn().unwrap();
+    // Archives stay on the stores, so only a worker's epoch makes a large object that a checkpoint needs.
+    let await_large_object = |server: &S3Server| {
+        let named = ask(&cluster, LastObject);
+        let has_one = |_: &Status| {
+            let is_large = |file: &PathBuf| file.metadata().is_ok_and(|it| it.len() >= 125_000);
+            let large = Vec::from_iter(server.objects().into_iter().filter(is_large));
+            let is_listed = |name: String| large.iter().any(|file| file.ends_with(&name));
+            job(&cluster).references().any(|object| object > named && is_listed(format!("{:016x}", object.0)))
+        };
+        cluster.wait_until("a checkpoint with a new, large object", PATIENCE, has_one).unwrap();
+    };
+
+    await_large_object(&server);
+    cluster.process("m1", Role::Worker).unwrap().kill();
+    await_large_object(&server);
+    await_commits(&cluster).leader(Role::Coordinator).unwrap().kill();
+    await_large_object(&server);
+    await_commits(&cluster);
+
+    server.kill();
+    await_problem(&cluster, "Connection refused");
+    let goal = cluster.status().epoch.unwrap() + 3;
+    cluster.wait_until("commits without the bucket", PATIENCE, |status| status.epoch >= Some(goal)).unwrap();
+    cluster.process("m2", Role::Worker).unwrap().kill();
+    server.restart();
+    await_large_object(&server);
+
+    load.kill().unwrap();
+    load.wait().unwrap();
+    await_commits(&cluster);
+    assert!(succeed(".", &format!("verify --dir {dir}")).starts_with("Every bill is right"));
 }
 
 #[test]

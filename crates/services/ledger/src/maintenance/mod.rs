@@ -125,7 +125,7 @@ impl Maintainer {
         }
         let new = || match self.store.appender(EXTENTS) {
             appender if uses_bucket => Rc::new(appender.bucket_first(Haste::Background).for_ledger()),
-            appender => Rc::new(appender),
+            appender => Rc::new(appender.yielding()),
         };
         Rc::clone(self.appenders.borrow_mut().entry((table.into(), uses_bucket)).or_insert_with(new))
     }
