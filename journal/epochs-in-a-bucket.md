@@ -56,6 +56,18 @@ So pages that are over twice the size of the rows are written apart there. Archi
 
 A snapshot used to wait for a write of pages that was under way, and then made its own. The two now run side by side.
 
+## Requests
+
+One priced run of 90 s with each build, at the same time, behind the slow bucket. Every bill was right in both. The later build also has the ledger's rows in its objects.
+
+| for each checkpoint | before | after |
+| --- | --- | --- |
+| PUTs of five workers | 11.3 | 5.1 |
+| their GETs | 14.0 | 7.9 |
+| the coordinator's GETs | 11.4 | 6.1 |
+
+The computer's load was about 200 on 32 cores, and both runs fell over 20 s behind. So they say nothing of lag.
+
 ## Where features meet
 
 | it meets | what happens |
