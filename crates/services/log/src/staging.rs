@@ -68,7 +68,7 @@ pub(crate) struct ValidBatch {
     pub largest_record_bytes: usize,
     /// Whether it breaks one of its topic's rules. It is then only looked for among the stored ones.
     pub breaks_rule: bool,
-    /// Whether it follows what its producer stored in a deleted topic of the same name. It may then begin its stream.
+    /// Whether it follows what its producer stored in a deleted topic of the same name. Its stream may then skip to it.
     pub carries_on: bool,
     /// Where its stream ended when it was found to be no [duplicate](crate::duplicates), if it had to be. A batch from a
     /// connection that has died may yet be stored before it.

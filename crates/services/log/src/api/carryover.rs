@@ -1,7 +1,7 @@
-//! Lets an idempotent producer carry on in a topic that was deleted and made again.
+//! Lets an idempotent producer carry on in a topic that was deleted and made again, or brought back over a newer one.
 //!
 //! It counts on from the deleted topic, so its first batch looks like one whose forerunner is late or was refused. To store
-//! that one would lose the forerunner, which librdkafka then reports as delivered. So a stream begins above 0 only if
+//! that one would lose the forerunner, which librdkafka then reports as delivered. So a stream skips numbers only if
 //!
 //! - the deleted topic stored all its earlier numbers, and
 //! - its client has [insisted](crate::doubt::Gaps::is_insisted_on). One that counts from 0 again could have a second batch

@@ -119,6 +119,12 @@ pub(super) fn check(stream: &Stream, claim: &Claim, provenance: impl FnOnce() ->
     }
 }
 
+/// Whether the batch comes after all that `stream` has, though perhaps not next.
+pub(super) fn is_ahead(stream: &Stream, claim: &Claim) -> bool {
+    let distance = claim.first.wrapping_sub(stream.next) % MODULUS;
+    stream.recent.is_empty() || claim.epoch > stream.epoch || claim.epoch == stream.epoch && distance < MODULUS / 2
+}
+
 /// The fate of the batch, if it may be a retry.
 pub(super) fn recognise(stream: &Stream, claim: &Claim) -> Option<Fate> {
     if claim.epoch != stream.epoch {
@@ -140,7 +146,8 @@ pub(super) fn recognise(stream: &Stream, claim: &Claim) -> Option<Fate> {
 
 /// Notes that the batch is in the log from `offset`.
 pub(super) fn advance(stream: &mut Stream, claim: &Claim, offset: i64) {
-    if claim.epoch != stream.epoch {
+    // The recent batches' numbers are counted back from the next, so none may lie before a gap.
+    if (claim.epoch, claim.first) != (stream.epoch, stream.next) {
         stream.recent.clear();
     } else if stream.recent.len() == RECENT_BATCHES {
         stream.recent.remove(0);

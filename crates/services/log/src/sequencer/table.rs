@@ -150,7 +150,7 @@ impl Table {
             };
             if let Some(refusal) = offer.refusal {
                 return Some(stream::recognise(stream, claim).unwrap_or(refusal));
-            } else if !(offer.carries_on && stream.recent.is_empty())
+            } else if !(offer.carries_on && stream::is_ahead(stream, claim))
                 && let Err(fate) = stream::check(stream, claim, provenance)
             {
                 return Some(fate);

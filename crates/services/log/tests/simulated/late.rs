@@ -6,6 +6,7 @@
 use kafka_protocol::messages::create_partitions_request::CreatePartitionsTopic;
 use kafka_protocol::messages::create_topics_request::CreatableTopic;
 use kafka_protocol::messages::*;
+use weir_catalog::log::{PartitionId, UndeleteTopic};
 use weir_kafka::{Connection, ErrorCode, Position};
 use weir_simulator::{check_seeds, simulate};
 
@@ -308,6 +309,36 @@ fn many_producers_carry_on_long_after_their_topic_was_made_again_twice() {
             }
             assert_eq!(answered, offset);
         }
+    });
+}
+
+#[test]
+fn a_producer_carries_on_in_a_topic_that_is_brought_back_over_a_newer_one() {
+    check_seeds(0..3, async |simulation| {
+        let world = World::start(&simulation, 1, |_| {}).await;
+        let producer = world.new_producer().await;
+        let insist = async |number: i32| {
+            let (mut connection, mut outcome) = (tool(&world).await, Err(ErrorCode::NotEnoughReplicas));
+            for _ in 0..8 {
+                if outcome == Err(ErrorCode::NotEnoughReplicas) {
+                    outcome = write(&mut connection, produce(batch("", 0, Some(producer.after(number))))).await;
+                    simulation.sleep(seconds(1)).await;
+                }
+            }
+            outcome
+        };
+        assert_eq!(insist(0).await, Ok(0));
+        make_again(&mut tool(&world).await).await;
+        assert_eq!([insist(1).await, insist(2).await], [Ok(1), Ok(2)]);
+        assert_eq!(tool(&world).await.call(&deleting()).await.unwrap().responses[0].error_code, 0);
+        world.cluster.meta.execute(UndeleteTopic(PartitionId(0))).await.unwrap();
+
+        assert_eq!(insist(4).await, Err(ErrorCode::OutOfOrderSequenceNumber), "no topic has had the one before it");
+        assert_eq!([insist(3).await, insist(4).await], [Ok(3), Ok(4)]);
+        world.brokers.processes().iter().for_each(|broker| broker.crash());
+        simulation.sleep(seconds(15)).await;
+        assert_eq!([insist(3).await, insist(4).await, insist(5).await], [Ok(3), Ok(4), Ok(5)]);
+        assert_eq!(insist(2).await, Err(ErrorCode::OutOfOrderSequenceNumber), "it lies in the deleted topic");
     });
 }
 
