@@ -10,7 +10,7 @@ use weir_simulation::{SimulatedBucket, Trial, copier_of};
 use weir_simulator::{PlantedBug, Simulation, check_seeds};
 use weir_store::blocks::stored_bytes;
 
-use super::offload::{offloading, until_all_has_moved};
+use super::offload::{offloading, offloading_from_stores, until_all_has_moved};
 use super::{MINUTE, SECOND};
 
 async fn objects(trial: &Trial) -> Vec<Span> {
@@ -43,7 +43,7 @@ async fn until_reported(simulation: &Simulation, trial: &Trial, objects: &[Strin
 #[test]
 fn they_are_reported_and_a_backup_goes_on_and_says_what_it_lacks() {
     let story = async |simulation: Simulation| {
-        let trial = offloading(&simulation).await;
+        let trial = offloading_from_stores(&simulation).await;
         until_all_has_moved(&simulation, &trial).await;
         let place = Place::bucket(&simulation.host(), Rc::new(SimulatedBucket::new(&simulation)));
         let back_up = async || copier_of(&trial.cluster, place.clone()).once().await.map(|it| it.summary.lost_objects);
@@ -69,7 +69,7 @@ fn they_are_reported_and_a_backup_goes_on_and_says_what_it_lacks() {
 #[test]
 fn they_are_reported_though_not_even_a_backup_reads_them() {
     let story = async |simulation: Simulation| {
-        let trial = offloading(&simulation).await;
+        let trial = offloading_from_stores(&simulation).await;
         until_all_has_moved(&simulation, &trial).await;
         let object = objects(&trial).await.into_iter().find(|it| it.length > BLOCK_BYTES).unwrap();
         spoil(&trial, object, simulation.seed());
@@ -109,7 +109,7 @@ fn a_backup_that_had_copied_their_records_from_the_stores_has_them_to_put_back()
 #[test]
 fn a_backup_that_is_the_first_to_miss_them_goes_on_and_is_restored_only_on_the_operators_word() {
     let story = async |simulation: Simulation| {
-        let trial = offloading(&simulation).await;
+        let trial = offloading_from_stores(&simulation).await;
         until_all_has_moved(&simulation, &trial).await;
         let place = Place::bucket(&simulation.host(), Rc::new(SimulatedBucket::new(&simulation)));
         let object = objects(&trial).await.into_iter().find(|it| it.length > BLOCK_BYTES).unwrap();

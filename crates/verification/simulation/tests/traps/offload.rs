@@ -438,7 +438,17 @@ fn shape() -> Shape {
 
 /// A cluster that has some of its log in the bucket, and nothing else.
 pub(super) async fn offloading(simulation: &Simulation) -> Trial {
+    offload_some(simulation, running(simulation, shape()).await).await
+}
+
+/// The same, but all recoded log gathers in extents on the stores first. So its objects have several blocks.
+pub(super) async fn offloading_from_stores(simulation: &Simulation) -> Trial {
     let trial = running(simulation, shape()).await;
+    trial.cluster.bucket.set_least_bytes(u64::MAX);
+    offload_some(simulation, trial).await
+}
+
+async fn offload_some(simulation: &Simulation, trial: Trial) -> Trial {
     trial.input.quicken();
     simulation.sleep(SECOND * 30).await;
     until_more_has_moved(simulation, &trial).await;
