@@ -6,7 +6,7 @@ mod rows;
 mod snapshot;
 mod table;
 
-use std::cell::OnceCell;
+use std::cell::{OnceCell, RefCell};
 use std::collections::BTreeMap;
 use std::ops::Range;
 use std::rc::Rc;
@@ -15,7 +15,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use weir_catalog::ledger::EPOCH_OFFSETS;
-use weir_catalog::log::{Coverage, ExpiredPeaks, Glance, Survey};
+use weir_catalog::log::{Coverage, ExpiredPeaks, Glance, Layout, Survey};
 use weir_kafka::{Client, Consumer, ConsumerSettings, Error, Position, TopicPartition};
 use weir_ledger::{EpochFilter, Scan, Snapshot, Value};
 use weir_meta::Meta;
@@ -44,6 +44,8 @@ pub(super) struct Log {
     host: Host,
     meta: Meta,
     client: OnceCell<Client>,
+    /// As it was at the last fetch.
+    layout: RefCell<Option<Layout>>,
     /// The transaction's. A statement by itself takes one when it first reads a topic.
     snapshot: tokio::sync::OnceCell<Rc<LogSnapshot>>,
     /// Whether a query does without the records that had expired by then, where it would fail.
@@ -53,7 +55,14 @@ pub(super) struct Log {
 impl Log {
     pub fn new(host: &Host, meta: &Meta, snapshot: Option<Rc<LogSnapshot>>, skips_expired: bool) -> Self {
         let snapshot = tokio::sync::OnceCell::new_with(snapshot);
-        Self { host: host.clone(), meta: meta.clone(), client: OnceCell::new(), snapshot, skips_expired }
+        Self {
+            host: host.clone(),
+            meta: meta.clone(),
+            client: OnceCell::new(),
+            layout: RefCell::default(),
+            snapshot,
+            skips_expired,
+        }
     }
 
     pub fn was_read(&self) -> bool {
@@ -140,10 +149,17 @@ impl Log {
         Ok(self.client.get_or_init(|| connect().signing_for(self.meta.realm())))
     }
 
-    /// Fails unless the log still has all of `stretch`. A deleted topic's partitions start at their ends.
+    /// Fails unless the log still has all of `stretch`.
     async fn check_is_held(&self, stretch: &Stretch) -> Result<()> {
         let partition = &self.partitions(&stretch.topic).await?[stretch.partition as usize];
-        let (_, bounds) = self.meta.query(Glance([partition.id].into())).await;
+        let (version, bounds) = self.meta.query(Glance([partition.id].into())).await;
+        // A deleted topic keeps its records for a while, so its bounds do not show that it is gone.
+        if self.layout.borrow().as_ref().is_none_or(|layout| layout.version < version) {
+            self.layout.replace(Some(self.meta.query(Survey).await.0));
+        }
+        if self.layout.borrow().as_ref().is_none_or(|layout| layout.name_of(partition.id).is_none()) {
+            return Err(deleted(&stretch.topic));
+        }
         if partition.bounds.start > stretch.offsets.start {
             let (Stretch { topic, partition: number, .. }, start) = (stretch, partition.bounds.start);
             return Err(SqlState::EXPIRED.error(format!(
