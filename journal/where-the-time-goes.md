@@ -135,3 +135,63 @@ Wide first windows were not kept, since credit that a slow receiver has given ca
 ## The second table
 
 The question for this run: with those three changes, [fewer witnesses](jury.md), shorter timers, coded flushes and relays, what sets the lag now, at 1 s and at 500 ms, and through the loss of a machine and of a zone? And is every bill right?
+
+This is `725318ac`, with the first table's method and the seed 8205, for seconds 30 to 170. **The lag did not get better.** The hosts withheld three times as much as in the first run, so the two do not compare well.
+
+| ms, of 177 checkpoints: median; p99 | half of the workers | 90% | the last |
+| --- | --- | --- | --- |
+| alignment | 143; 705 | 159; 782 | 175; 817 |
+| upload | 65; 269 | 118; 653 | 183; 1176 |
+| both | 208; 953 | 265; 1217 | 347; 2127 |
+| messages, and the checkpoint before |  |  | 17; 64 |
+| decision |  |  | 58; 251 |
+| commit |  |  | 18; 65 |
+| total |  |  | 474; 2202 |
+
+| mean ms | all: first 90% | all: the last | slowest tenth: first 90% | slowest tenth: the last |
+| --- | --- | --- | --- | --- |
+| computing, before its barriers | 11 | 46 | 38 | 178 |
+| waiting for peers' barriers | 178 | 159 | 442 | 340 |
+| encoding state and rows | 21 | 60 | 34 | 116 |
+| waiting for storage | 55 | 183 | 109 | 534 |
+| state, kB | 1221 | 1036 | 2476 | 1987 |
+| its machine: % of a core withheld | 26 | 104 | 27 | 102 |
+| its machine: % of the time on disk | 4 | 8 | 5 | 8 |
+
+One worker was last in a quarter of the checkpoints.
+
+| of 50 machines | median | 90% | most |
+| --- | --- | --- | --- |
+| cores in programs | 0.23 | 0.52 | 0.83 |
+| cores in the kernel | 0.35 | 0.56 | 0.87 |
+| cores withheld by the host | 0.26 | 0.83 | 1.24 |
+| cores idle | 2.10 | 2.54 | 2.62 |
+| MB/s sent | 15.65 | 24.97 | 46.29 |
+| MB/s written | 13.08 | 15.09 | 18.93 |
+| share of the time on disk | 0.05 | 0.07 | 0.13 |
+| ms for a write | 0.32 | 0.88 | 1.79 |
+
+| role | cores in all | busiest thread: share running | most: share waiting for a core |
+| --- | --- | --- | --- |
+| coordinator | 0.06 | 0.05 | 0.02 |
+| ledger | 1.81 | 0.09 | 0.17 |
+| log | 3.98 | 0.28 | 0.15 |
+| meta | 0.48 | 0.23 | 0.20 |
+| store | 2.57 | 0.08 | 0.09 |
+| worker | 8.69 | 0.37 | 0.16 |
+
+| worst lag of the six clients, s | aim | before | now |
+| --- | --- | --- | --- |
+| no fault, at 1 s | 2 | 2.3 | **7.9**, as an interval and a month closed while one machine was starved. The calmest 10 s had 1.8 |
+| no fault, at 500 ms, for 40 s | 1 | | **2.0**. The calmest 10 s had 0.98 |
+| a worker's machine is cut off | 3 | 8.0, with `skew` | **5.9** |
+| a zone is cut off, with the coordinator, and stays away | 4 | 13.4, with `skew` and without the coordinator | **8.0** |
+
+The work inside the alignment fell from 36 ms to 11, but the wait for peers did not. The job left a starved machine four times, and came back four times. None of those was a recovery, but each cost 3 to 8 s of lag.
+Brokers took 4.0 cores where they had taken 2.1, since they now code and relay. Workers took 8.7 and not 6.1. Exchanges crossed zones with 15 bytes a reading and not 11. The restarts and the early flushes may both add to those two, and we have not told them apart.
+
+## What stands in the way
+
+1. **Every epoch waits for the slowest of 40 workers, once in each stage.** The machines were 70% idle, and the last worker's host withheld a whole core. Shares are equal ranges, so a slow machine can only keep all of its share or lose it.
+2. **Every move restarts all workers.** After the zone's loss, the first commit came 3.9 s after the generation had started. Shares of many small ranges would mend both: survivors could keep their state, and a slow machine could give up a part.
+3. **A manifest has 3.5 MB,** since it lists every patch of every page. Writing it is half of the decision.
