@@ -93,7 +93,7 @@ async fn keep_writing(Environment { host, meta, .. }: &Environment, leading: &Le
 async fn keep_marking(Environment { host, .. }: &Environment, committer: &Committer, leading: &Leading) -> Infallible {
     loop {
         let (known, interval) = with(leading, |machine| (machine.freshness.committed().clone(), machine.interval()));
-        let (asked_at, period) = (host.now(), (interval / 2).clamp(SHORTEST_PERIOD, LONGEST_PERIOD));
+        let (asked_at, period) = (host.now(), mark_period(interval));
         if known.is_empty() {
             host.sleep(SHORTEST_PERIOD).await;
             continue;
@@ -108,4 +108,9 @@ async fn keep_marking(Environment { host, .. }: &Environment, committer: &Commit
 
 fn with<T>(leading: &Leading, act: impl FnOnce(&mut Coordinator) -> T) -> T {
     act(leading.borrow_mut().as_mut().expect("this process leads"))
+}
+
+/// How often the sources are asked where they end. A record's arrival is known only to within that.
+pub(super) fn mark_period(interval: Duration) -> Duration {
+    (interval / 2).clamp(SHORTEST_PERIOD, LONGEST_PERIOD)
 }

@@ -11,6 +11,7 @@ use std::time::Duration;
 use weir_catalog::job::Epoch;
 use weir_runtime::Moment;
 
+use super::timeliness::lag_to_judge;
 use super::{Coordinator, Effect, Phase, push_bounded, tell_all};
 use crate::coordinator::roster::machines;
 use crate::coordinator::run::{Prepared, Run, Step};
@@ -88,7 +89,8 @@ impl Coordinator {
         push_bounded(&mut self.report.checkpoints, report, KEPT_CHECKPOINTS);
         (self.report.committed, self.report.problem) = (epoch, None);
         self.failures = 0;
-        self.timeliness.note_commit(now, self.freshness.lag(committed_at_ms).now, self.settings.interval);
+        let lag = lag_to_judge(self.freshness.lag(committed_at_ms).now, total, self.settings.interval);
+        self.timeliness.note_commit(now, lag, self.settings.interval);
 
         let at_work = machines(&run.members);
         tell_all(&mut self.effects, run, Order::Completed(run.generation, epoch));

@@ -7,12 +7,21 @@ use std::time::Duration;
 use weir_catalog::health::longest_commit_gap;
 use weir_runtime::Moment;
 
+use crate::coordinator::diary::mark_period;
+
 /// However long the interval is, a commit is late if it leaves older input than this.
 const LONGEST_HARMLESS_LAG: Duration = Duration::from_secs(2);
 /// A new generation is taken to add no more lag than this.
 const HIGHEST_COST: Duration = Duration::from_secs(3);
 /// Its lag may grow for so many times as long as that.
 const GRACE: u32 = 5;
+
+/// The lag to hold against a commit whose `checkpoint` took so long. At long intervals, the error of the `estimate` alone
+/// could make it late, so only what is certain counts.
+pub(super) fn lag_to_judge(estimate: Duration, checkpoint: Duration, interval: Duration) -> Duration {
+    let error = mark_period(interval);
+    if error > LONGEST_HARMLESS_LAG { estimate.saturating_sub(error).max(checkpoint) } else { estimate }
+}
 
 #[derive(Debug)]
 pub(super) struct Timeliness {
