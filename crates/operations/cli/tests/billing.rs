@@ -265,8 +265,11 @@ fn a_priced_run_counts_the_bucket_and_what_it_keeps() {
     let sent = |path: &str| ["sent_bytes", "bytes_between_zones"].map(|it| figure(&format!("{path}/{it}_per_reading")));
     assert!(report["options"]["jitter"] == true && report["options"]["producers"] == 5, "{report:#}");
 
-    // Each worker uploads a snapshot for each checkpoint, and the log moves after the measured time.
-    assert!(figure("/bucket/requests/worker/PUT") >= 5.0 * (figure("/checkpoints/count") - 2.0), "{report:#}");
+    // No worker has enough for an object, so the coordinator leaves a sign of the checkpoints, and none waits for that.
+    assert!(report.pointer("/bucket/requests/worker/PUT").is_none(), "{report:#}");
+    assert!(figure("/bucket/ledger/written_bytes_per_reading") == 0.0, "{report:#}");
+    assert!(figure("/bucket/requests/coordinator/PUT") > figure("/checkpoints/count") / 2.0, "{report:#}");
+    // The log moves after the measured time.
     assert!(figure("/bucket/requests/log/PUT") > 0.0 && figure("/bucket/requests/log/GET") > 0.0, "{report:#}");
     assert!(figure("/bucket/whole_run/requests/PUT") >= server.objects().len() as f64, "{report:#}");
     let kept = figure("/bucket/log_kept_bytes_per_reading");
@@ -276,7 +279,7 @@ fn a_priced_run_counts_the_bucket_and_what_it_keeps() {
         (sent("/sent_by_purpose/bucket"), sent("/sent_by_purpose/producers"));
     assert!(to_bucket > kept && crossing == 0.0, "{report:#}");
     assert!(from_afar < produced && sent("/sent_by_purpose/readers")[0] > 0.0, "{report:#}");
-    assert!(sent("/sent_to_stores/snapshots")[0] == 0.0 && sent("/sent_to_stores/ledger_rows")[0] > 0.0, "{report:#}");
+    assert!(sent("/sent_to_stores/snapshots")[0] > 0.0 && sent("/sent_to_stores/ledger_rows")[0] > 0.0, "{report:#}");
 
     let per_million = |kind| figure(&format!("/bucket/requests_per_million_readings/{kind}"));
     let requests = (per_million("PUT") + per_million("LIST")) * 0.005 + per_million("GET") * 0.0004;
