@@ -36,6 +36,9 @@ use crate::{Environment, Job};
 /// The loop lets sockets and timers have their turn after this long, or this many rounds.
 const TIME_SLICE: Duration = Duration::from_millis(1);
 const ROUNDS_IN_A_SLICE: usize = 32;
+/// A slow read cannot be cut short. An upload would take one such slice for each of its steps, so the loop pauses for it.
+const LONG_SLICE: Duration = Duration::from_millis(100);
+const LONGEST_PAUSE: Duration = Duration::from_millis(50);
 /// An epoch is hurried at this much output, whatever the budget.
 const MOST_BUFFERED_BYTES: u64 = 512 << 20;
 const FLUSH_PERIOD: Duration = Duration::from_millis(500);
@@ -189,7 +192,7 @@ impl Share {
 
     async fn pump(&self, peers: &Peers) -> Result<Infallible, Failure> {
         loop {
-            poll_fn(|task| {
+            let took = poll_fn(|task| {
                 self.context.waker.register(task.waker());
                 self.context.budget.register(task.waker());
                 self.share_out_memory(&self.dataflow.borrow());
@@ -197,7 +200,7 @@ impl Share {
                 let (began, mut took) = (self.now(), Duration::ZERO);
                 for round in 0..ROUNDS_IN_A_SLICE {
                     if !contain_panics(&self.context, || self.round(task, peers))? {
-                        return if round == 0 { Poll::Pending } else { Poll::Ready(Ok(())) };
+                        return if round == 0 { Poll::Pending } else { Poll::Ready(Ok(took)) };
                     }
                     let before = std::mem::replace(&mut took, self.now() - began);
                     self.meter.add_work(took - before);
@@ -205,13 +208,16 @@ impl Share {
                         break;
                     }
                 }
-                Poll::Ready(Ok::<(), Failure>(()))
+                Poll::Ready(Ok::<_, Failure>(took))
             })
             .await?;
             let congestion = self.dataflow.borrow().states.values().find_map(|state| state.congestion());
             let parking = || self.park_output(&self.dataflow.borrow());
             match congestion.or_else(|| self.context.budget.congestion()).or_else(parking) {
                 Some(congestion) => self.waits.on_storage(congestion).await,
+                None if took >= LONG_SLICE && self.snapshots.is_uploading() => {
+                    self.context.environment.host.sleep((took / 10).min(LONGEST_PAUSE)).await
+                }
                 None => self.context.environment.host.yield_now().await,
             }
         }
