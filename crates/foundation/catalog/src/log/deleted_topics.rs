@@ -26,7 +26,7 @@ impl DeletedTopics {
     pub fn add(&mut self, name: &str, topic: &Topic) -> Vec<PartitionId> {
         let topics = self.0.entry(name.to_owned()).or_default();
         topics.reserve_exact(1);
-        topics.push(topic.clone());
+        topics.push(Topic { readers: Default::default(), ..topic.clone() });
         if topics.len() > MOST_DELETED_TOPICS { topics.remove(0).ids().collect() } else { Vec::new() }
     }
 

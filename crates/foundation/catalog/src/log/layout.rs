@@ -88,7 +88,7 @@ pub struct PartitionId(pub u32);
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Topic {
     /// The number and the id at which each run of consecutive ids starts. Every growth adds one.
-    runs: Vec<(u32, PartitionId)>,
+    pub(super) runs: Vec<(u32, PartitionId)>,
     /// How many it has.
     pub partitions: u32,
     /// Its own settings.
@@ -104,7 +104,7 @@ pub struct Topic {
     /// The [timeline](crate::timelines) on which it was made. It is 0 if that was before cluster version 3.
     #[serde(default)]
     pub(super) timeline: u64,
-    #[serde(default)]
+    #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
     pub(super) readers: super::Readers,
 }
 

@@ -36,6 +36,7 @@ struct Trashed {
     clock_ms: u64,
     deleted_at_ms: i64,
     /// The extents in which its records may lie unrecoded.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
     flushes: Vec<ExtentId>,
     offsets: SavedOffsets,
 }
