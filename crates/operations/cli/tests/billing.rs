@@ -105,8 +105,9 @@ fn recoded_log_is_small_and_survives_the_loss_of_one_zones_disks_after_another()
     job.retain(|process| matches!(process.role, Role::Coordinator | Role::Worker));
     job.iter().for_each(|process| process.pause());
     succeed(cluster.dir(), "load --dir . --meters 5000 --seconds 1000 --speed 0");
-    let (flushed, recoded) = (cluster.log_size().unwrap(), cluster.settle_log().unwrap());
-    assert!(5 * recoded.disk_bytes < 2 * flushed.disk_bytes, "{flushed:?} has become {recoded:?}");
+    // Three copies of a meter's id alone would be 24 bytes.
+    let recoded = cluster.settle_log().unwrap();
+    assert!(recoded.disk_bytes < 9 * recoded.recoded_offsets, "{recoded:?}");
     for machine in ["m1", "m2"] {
         cluster.wipe(machine).unwrap();
         job.drain(..).for_each(|process| process.kill());
