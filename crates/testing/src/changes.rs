@@ -71,8 +71,9 @@ impl TestCluster {
 
     /// Does what `weir skip-lost` does, and gives the offsets that the job has skipped in each partition of `source`.
     pub async fn skip_lost(&self, source: &str) -> BTreeMap<u32, Range<i64>> {
+        let sources = [source.to_owned()];
         let gaps =
-            self.simulation.within(PATIENCE, "the job goes on", stored::skip_lost(&self.base.meta, source)).await;
+            self.simulation.within(PATIENCE, "the job goes on", stored::skip_lost(&self.base.meta, &sources)).await;
         gaps.into_iter().map(|gap| (gap.partition as u32, gap.first_offset..gap.next_offset)).collect()
     }
 

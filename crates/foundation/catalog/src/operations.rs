@@ -432,6 +432,7 @@ queries! {
     job::JobRelease = 27,
     job::ReadStaging = 826 since 3,
     job::ReadLostRecords = 823 since 3,
+    job::ExcusedSources = 903 since 3,
     job::SinksToClose = 28,
     job::LastOpened = 29,
     job::LatestCheckpoint = 30,

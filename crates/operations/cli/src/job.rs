@@ -88,17 +88,19 @@ impl Upgrade {
 pub struct SkipLost {
     #[command(flatten)]
     target: Target,
-    /// The source. That of a topic has the topic's name, in a job in SQL too
-    source: String,
+    /// Each source that has lost records. That of a topic has the topic's name, in a job in SQL too
+    #[arg(required = true)]
+    sources: Vec<String>,
 }
 
 impl SkipLost {
     pub fn run(self) -> Result<()> {
-        let gaps: Vec<job::LogGap> = self.target.client()?.post("/api/skip-lost", &json!({ "name": self.source }))?;
-        ensure!(!gaps.is_empty(), "the job has no source `{}` that has lost records, and skips none", self.source);
-        for job::LogGap { partition, first_offset: first, next_offset: next, epoch, .. } in gaps {
+        let gaps: Vec<job::LogGap> = self.target.client()?.post("/api/skip-lost", &json!(self.sources))?;
+        let names = self.sources.join("` or `");
+        ensure!(!gaps.is_empty(), "the job has no source `{names}` that has lost records, and skips none");
+        for job::LogGap { topic, partition, first_offset: first, next_offset: next, epoch, .. } in gaps {
             say!(
-                "From {epoch} on, the job lacks what is gone of offsets {first} to {} of partition {partition}.",
+                "From {epoch} on, the job lacks what is gone of offsets {first} to {} of partition {partition} of `{topic}`.",
                 next - 1
             )?;
         }

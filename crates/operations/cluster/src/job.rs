@@ -271,19 +271,21 @@ pub(crate) async fn next_checkpoint(site: &Site) -> Result<Epoch> {
     Ok(checkpoint.epoch)
 }
 
-/// Has the job go on without the records that its `source` has lost, and gives those.
-pub async fn skip_lost(site: &Site, intent: Option<Intent>, source: &str) -> Result<Vec<LogGap>> {
-    ensure!(source.len() <= LONGEST_NAME, "no source has so long a name");
+/// Has the job go on without the records that its `sources` have lost, and gives those.
+pub async fn skip_lost(site: &Site, intent: Option<Intent>, sources: &[String]) -> Result<Vec<LogGap>> {
+    ensure!(sources.iter().all(|source| source.len() <= LONGEST_NAME), "no source has so long a name");
+    ensure!((1..=1000).contains(&sources.len()), "name from 1 to 1000 sources");
     let (version, program) = (query(site, ReadPlan).await?.version, query(site, ListBuilds).await?.program);
     ensure!(
         version >= ClusterVersion::THIRD && program.is_none_or(|build| build.newest >= ClusterVersion::THIRD),
         "this needs `weir raise-version`, and a program that was built with Weir 0.4.0 or later. Nothing was changed"
     );
     let skip = async |meta: &Meta| {
-        let skipped = site.host.timeout(PATIENCE, stored::skip_lost(meta, source)).await;
+        let skipped = site.host.timeout(PATIENCE, stored::skip_lost(meta, sources)).await;
         skipped
             .ok()
-            .context("the job has completed no checkpoint yet: see `weir status`. The first will list what it skips")
+            .context("the job has completed no checkpoint: see `weir status`. If other sources have lost records too, name them \
+             all in one command. Unless the job had already begun to skip, which log_gaps then lists, this has no effect")
     };
     site.for_operator(intent, skip).await
 }
@@ -406,8 +408,11 @@ impl Site {
     /// Does `work` as a tool that has joined the cluster. It must be safe to do twice.
     pub(crate) async fn in_session<T>(&self, work: impl AsyncFnOnce(&Meta) -> Result<T>) -> Result<T> {
         let meta = self.host.timeout(QUORUM_PATIENCE, Meta::join(&self.host, tool(self))).await.context(NO_QUORUM)?;
+        // It also leaves if the client hangs up, so that nothing stays in force on its behalf.
+        let (_stay, done) = tokio::sync::oneshot::channel::<()>();
+        let leaving = meta.clone();
+        self.host.spawn(async move { (done.await, leaving.leave().await) }).detach();
         let outcome = self.host.timeout(PATIENCE + QUORUM_PATIENCE, work(&meta)).await;
-        self.host.spawn(meta.leave()).detach();
         outcome.ok().context(UNANSWERED)?
     }
 }

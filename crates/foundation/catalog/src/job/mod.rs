@@ -28,7 +28,7 @@ pub use self::import::{
     BeginImport, DiscardParts, ImportCheckpoint, ImportPart, ImportPlan, ImportProgress, ImportState, StagePart,
     StagedParts,
 };
-pub use self::lost_records::{LostRecords, NoteLost, ReadLostRecords, SkipLost};
+pub use self::lost_records::{ExcusedSources, LostRecords, NoteLost, ReadLostRecords, SkipLost};
 pub use self::program::{Course, EndReserve, JobRelease, OfferFirstProgram, Program, Release, ReleaseId, Upgrade};
 pub use self::savepoints::{
     CheckpointWanted, DeleteSavepoint, KeepLatestCheckpoint, ListSavepoints, Savepoint, TakeSavepoint,

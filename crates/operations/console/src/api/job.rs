@@ -63,9 +63,9 @@ async fn cancel_upgrade(
 async fn skip_lost(
     State(bridge): State<Bridge>,
     Intended(intent): Intended,
-    Body(Named { name }): Body<Named>,
+    Body(sources): Body<Vec<String>>,
 ) -> Reply<Vec<LogGap>> {
-    Ok(Json(bridge.ask(async move |site| job::skip_lost(&site, intent, &name).await).await??))
+    Ok(Json(bridge.ask(async move |site| job::skip_lost(&site, intent, &sources).await).await??))
 }
 
 async fn keep_program(State(bridge): State<Bridge>, Body(program): Body<Program>) -> Reply<Option<String>> {

@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use anyhow::Context;
 use weir_catalog::incarnations::LogGap;
-use weir_catalog::job::{Generation, JobRelease, NoteLost, ReadLostRecords};
+use weir_catalog::job::{ExcusedSources, Generation, JobRelease, NoteLost};
 use weir_catalog::log::{DeclareInputs, Survey};
 use weir_meta::Meta;
 use weir_runtime::Host;
@@ -94,7 +94,7 @@ impl Inputs {
     /// From cluster version 3, the catalog hears which records the `generation` skips.
     pub async fn resume(&self, generation: Generation, checkpoint: &mut Manifest) -> anyhow::Result<()> {
         let lists_losses = self.meta.version() >= ClusterVersion::THIRD;
-        let excused = if lists_losses { self.meta.query(ReadLostRecords).await.excused } else { BTreeSet::new() };
+        let excused = if lists_losses { self.meta.query(ExcusedSources).await } else { BTreeSet::new() };
         let mut gaps = Vec::new();
         let drops = checkpoint.spend_drops(self.meta.query(JobRelease).await.program);
         for (name, source) in &self.sources {

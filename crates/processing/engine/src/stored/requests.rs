@@ -40,14 +40,16 @@ pub async fn upgrade_on(
     Err(Refusal::CheckedAnother.into())
 }
 
-/// Has the job go on without the records that its `source` has lost. Gives those, once it has completed a checkpoint.
-pub async fn skip_lost(meta: &Meta, source: &str) -> Vec<LogGap> {
-    let before = meta.execute(SkipLost(source.to_owned())).await;
+/// Has the job go on without the records that its `sources` have lost. Gives those, once it has completed a checkpoint.
+///
+/// If the session of `meta` ends before the job has looked, nothing is skipped.
+pub async fn skip_lost(meta: &Meta, sources: &[String]) -> Vec<LogGap> {
+    let before = meta.execute(SkipLost(sources.to_vec())).await;
     let mut lost = meta.query(ReadLostRecords).await;
-    while lost.excused.contains(source) {
+    while sources.iter().any(|source| lost.excused.contains_key(source)) {
         lost = meta.watch(ReadLostRecords, &lost).await;
     }
-    lost.skipped.into_iter().filter(|gap| gap.topic == source && gap.epoch > before).collect()
+    lost.skipped.into_iter().filter(|gap| sources.contains(&gap.topic) && gap.epoch > before).collect()
 }
 
 /// The cluster's settings. This waits until it has been founded.
