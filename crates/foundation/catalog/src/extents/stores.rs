@@ -278,7 +278,7 @@ impl Command for StoreReady {
 
 /// Starts replacing the copies of a store that has been away for long. Does nothing if it is back.
 ///
-/// From cluster version 3 nobody sends it, since the catalog [keeps the time](super::absences) itself.
+/// From cluster version 3 nobody sends it, since the catalog keeps the time itself.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct GiveUpOnStore(pub StoreId);
 
