@@ -47,6 +47,8 @@ Readers were already placed beside their leaders, but with two leaders and five 
 | always let all brokers lead | an idle cluster would make five times the flushes for nothing |
 | **the coordinator tells the catalog where it reads, and leaders move there** | chosen: a move fails no request, and the result is a function of the layout |
 
+At first, one broker's failure let every partition move to its reader. That made an unused partition begin its wait for idleness anew, which a test of event time caught. Now only the failed broker's partitions move.
+
 Leaders spread once that saves more than it costs. One more leader is about 8 flushes a second, of 7 ms of CPU and some 10 kB between zones each. By the price list that is $6 to $10 a month, or about 200 kB a second between zones. This is an estimate.
 So the standard run now has five leaders, also for users who pay nothing between zones.
 

@@ -171,17 +171,20 @@ impl Layout {
         if up.is_empty() {
             return leaders;
         }
-        let candidates = if self.brokers[..self.homes()].iter().all(can_lead) { &up[..self.homes()] } else { &up };
+        let all_homes = Vec::from_iter(&self.brokers[..self.homes()]);
         for topic in self.topics.values() {
             let first = topic.forerunners.as_ref().map_or(topic.first(), |it| it.first);
             let (first, count, homes) = (first.0 as usize, topic.partitions as usize, self.homes());
-            let usual_leader = |number: usize| {
-                // Small topics take turns, or all would start at the first broker.
-                let home = &self.brokers[if count < homes { (first + number) % homes } else { number * homes / count }];
-                if can_lead(home) { home } else { up[number * homes * up.len() / count % up.len()] }
-            };
-            let mut own = Vec::from_iter((0..count).map(usual_leader));
-            topic.move_to_readers(&mut own, candidates);
+            // Small topics take turns, or all would start at the first broker.
+            let home =
+                |number| all_homes[if count < homes { (first + number) % homes } else { number * homes / count }];
+            let mut own = Vec::from_iter((0..count).map(home));
+            topic.move_to_readers(&mut own, &all_homes, |_| true);
+            let are_homeless = Vec::from_iter(own.iter().map(|home| !can_lead(home)));
+            for number in (0..count).filter(|&number| are_homeless[number]) {
+                own[number] = up[number * homes * up.len() / count % up.len()];
+            }
+            topic.move_to_readers(&mut own, &up, |number| are_homeless[number]);
             topic.ids().zip(own).for_each(|(id, leader)| leaders[id.0 as usize] = Some(leader.id));
         }
         leaders

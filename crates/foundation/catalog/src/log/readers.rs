@@ -39,11 +39,18 @@ impl Topic {
         all.filter(|(_, number)| *number < self.partitions).map(|(zone, number)| (number as usize, Some(zone.as_str())))
     }
 
-    /// Moves those of its `leaders` that are not in their readers' zones there, to any of the `candidates`.
+    /// Moves those of its `leaders` that are not in their readers' zones there, to any of the `candidates`, if they `may_move`.
     ///
     /// No broker gets more of its partitions than the busiest has had.
-    pub(super) fn move_to_readers<'a>(&self, leaders: &mut [&'a Broker], candidates: &[&'a Broker]) {
-        let astray = Vec::from_iter(self.read_in().filter(|&(number, zone)| leaders[number].zone.as_deref() != zone));
+    pub(super) fn move_to_readers<'a>(
+        &self,
+        leaders: &mut [&'a Broker],
+        candidates: &[&'a Broker],
+        may_move: impl Fn(usize) -> bool,
+    ) {
+        let astray = Vec::from_iter(
+            self.read_in().filter(|&(number, zone)| may_move(number) && leaders[number].zone.as_deref() != zone),
+        );
         if astray.is_empty() {
             return;
         }

@@ -162,6 +162,11 @@ fn partitions_are_led_where_they_are_read_as_far_as_balance_allows() {
     };
     assert_eq!(place(&mut log, |number| number % 2 + 1), (0.0, 8));
     assert_eq!(place(&mut log, |number| 5 - number % 5), (10.0, 8));
+    let mut layout = log.catalog.log.layout.clone();
+    let before = layout.leaders();
+    layout.brokers[0].is_up = false;
+    let mut pairs = before.iter().zip(layout.leaders());
+    assert!(pairs.all(|(before, after)| (*before == after) != (*before == Some(BrokerId(1)))), "only its own move");
     log.apply(SpreadLeaders);
     assert_eq!(place(&mut log, |number| 5 - number % 5), (0.0, 4));
     assert_eq!(place(&mut log, |_| 3), (12.0, 4));
