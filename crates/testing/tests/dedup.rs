@@ -301,32 +301,41 @@ async fn counted_if_the_middle_copy_is_read_first(cluster: &TestCluster, fillers
     cluster.rows("lines").await.iter().filter_map(|line| line.strip_prefix("a 1 ")?.parse().ok()).collect()
 }
 
+/// Runs `test` with each backlog, and then with one that is so slow to read that it is sure to lose the race.
+fn in_several_orders(test: fn(Vec<u32>)) {
+    for fillers in FILLERS {
+        run(across_keys, async move |cluster| test(counted_if_the_middle_copy_is_read_first(cluster, fillers).await));
+    }
+    check_seeds(0..1, async move |simulation| {
+        let slowed = simulation.clone();
+        let job = move |pipeline: &Pipeline| {
+            let slowed = slowed.clone();
+            let others = weir::log::read(pipeline, "others", move |record| {
+                slowed.keep_busy(Duration::from_millis(1));
+                decode(record)
+            });
+            let events = read(pipeline, "events").merge(others);
+            events.dedup_by(|it| it.1.clone(), HORIZON).map(Line).write_to(Ledger::new(pipeline).table());
+        };
+        test(counted_if_the_middle_copy_is_read_first(&TestCluster::on(simulation, job).await, 20_000).await);
+    });
+}
+
 #[test]
 fn in_any_order_of_reading_just_those_copies_are_dropped_that_lie_within_the_horizon_of_one_that_counts() {
-    for fillers in FILLERS {
-        run(across_keys, async move |cluster| {
-            let counted = counted_if_the_middle_copy_is_read_first(cluster, fillers).await;
-            for hour in [0, 23, 25] {
-                let is_repeat = counted.iter().any(|other| (1..=24).contains(&other.abs_diff(hour)));
-                assert_eq!(counted.contains(&hour), !is_repeat, "those of hours {counted:?} count");
-            }
-        });
-    }
+    in_several_orders(|counted| {
+        for hour in [0, 23, 25] {
+            let is_repeat = counted.iter().any(|other| (1..=24).contains(&other.abs_diff(hour)));
+            assert_eq!(counted.contains(&hour), !is_repeat, "those of hours {counted:?} count");
+        }
+    });
 }
 
 // Expected to fail: the copy that is read first may be committed before the others are known.
 #[test]
 #[should_panic(expected = "the order of reading decides")]
 fn the_copy_that_was_appended_first_counts_in_any_order_of_reading() {
-    for fillers in FILLERS {
-        run(across_keys, async move |cluster| {
-            assert_eq!(
-                counted_if_the_middle_copy_is_read_first(cluster, fillers).await,
-                [0, 25],
-                "the order of reading decides"
-            );
-        });
-    }
+    in_several_orders(|counted| assert_eq!(counted, [0, 25], "the order of reading decides"));
 }
 
 #[test]
