@@ -45,7 +45,9 @@ impl Trial {
             let listed = snapshot.rows(&Scan { projection: Some(vec![0, 1, 2]), ..Scan::of("rejects") }).await.unwrap();
             // A source that is changed judges all of its records again, even while it is staged.
             let sources = |job: usize| self.jobs.borrow()[job].0.split("VIEW").next().unwrap().to_owned();
-            if (0..job).chain(self.staged.borrow().clone()).all(|other| sources(other) == sources(job)) {
+            let may_be_staged = self.staged_after.get().is_some_and(|before| epoch > before);
+            let staged = if may_be_staged { self.staged.borrow().clone() } else { Vec::new() };
+            if (0..job).chain(staged).all(|other| sources(other) == sources(job)) {
                 assert_eq!(listed.len(), *rejects, "rejects is wrong in {epoch}");
             }
         }

@@ -38,6 +38,8 @@ pub struct Trial {
     pub jobs: RefCell<Vec<(String, SqlJob)>>,
     /// The numbers of those whose upgrades were staged.
     pub staged: RefCell<Vec<usize>>,
+    /// The newest epoch when the first of those was asked for.
+    pub staged_after: Cell<Option<weir_ledger::Epoch>>,
     /// By topic and partition.
     pub sent: RefCell<BTreeMap<(String, i64), Vec<Record>>>,
     /// Where the next topic of each deleted name must begin.
@@ -87,8 +89,9 @@ impl Trial {
         let jobs = RefCell::new(vec![(statements, job.clone())]);
         let cluster = TestCluster::on_with(simulation.clone(), settings, lay_out(job, order)).await;
         let reader = Reader::new(simulation.host(), cluster.tool().meta, cluster.tool().store);
-        let (keeps_reserves, staged, sent, origins) = Default::default();
-        let trial = Trial { cluster, reader, order: order.into(), keeps_reserves, jobs, staged, sent, origins };
+        let (keeps_reserves, staged, staged_after, sent, origins) = Default::default();
+        let trial =
+            Trial { cluster, reader, order: order.into(), keeps_reserves, jobs, staged, staged_after, sent, origins };
         trial.settle().await;
         trial
     }
@@ -158,6 +161,9 @@ impl Trial {
         };
         let alone = |job: &SqlJob| Successor { program: install(job, "nothing"), writes_topics: job.has_sinks() };
         let staged = job.switched().map(|new| Staged { forward: alone(&new), back: alone(job.serving()) });
+        if staged.is_some() && self.staged_after.get().is_none() {
+            self.staged_after.set(Some(self.cluster.tool().meta.query(weir_catalog::ledger::Head).await));
+        }
         let (program, course) = (install(&job, dropped), revision.map(|revision| Course { revision, staged }));
         self.cluster.upgrade_on(&program, course.as_ref()).await.map_err(|error| format!("{error:#}"))?;
         self.await_takeover((statements, job)).await;
