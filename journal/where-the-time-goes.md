@@ -187,6 +187,8 @@ One worker was last in a quarter of the checkpoints.
 | a worker's machine is cut off | 3 | 8.0, with `skew` | **5.9** |
 | a zone is cut off, with the coordinator, and stays away | 4 | 13.4, with `skew` and without the coordinator | **8.0** |
 
+With the zone still away, all six parts of `weir verify` passed, on 1,562,780,303 records and 60 million bills.
+
 The work inside the alignment fell from 36 ms to 11, but the wait for peers did not. The job left a starved machine four times, and came back four times. None of those was a recovery, but each cost 3 to 8 s of lag.
 Brokers took 4.0 cores where they had taken 2.1, since they now code and relay. Workers took 8.7 and not 6.1. Exchanges crossed zones with 15 bytes a reading and not 11. The restarts and the early flushes may both add to those two, and we have not told them apart.
 
