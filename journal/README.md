@@ -165,7 +165,7 @@ ones to quote.
 | **What does it cost?** | |
 | [baseline](baseline.md) | the first version, beside Flink |
 | [measuring](measuring.md) | counting lag and CPU on machines that are elsewhere, and that die |
-| [cost](cost.md) | the workers' bottlenecks, in turn |
+| [cost](cost.md) | the workers' bottlenecks, in turn, and the split of the price with 1 s checkpoints |
 | [cost-of-durability](cost-of-durability.md) | those of the log, the stores, the voters and the ledger |
 | [backlog](backlog.md) | catching up: finding state, JSON, and fresh pages |
 | [build-time](build-time.md) | generic code that was compiled again in each crate, less of DataFusion, and how CI schedules tests |

@@ -79,3 +79,42 @@ Not that we can show. Thousand readings per CPU-second, all verified:
 
 The first row lacks the later fixes and the JSON reader's wider scan. The second is 4 to 8% worse each time, which is why we made the third.
 There the means are 653 and 654, and pairs differ by up to 7% either way. A loss of a few percent could hide in that.
+
+## The price with 1 s checkpoints
+
+Both aims are missed: the priced run costs $1.083 against $1.00, and the run without a bucket $3.38 against $3.20.
+[performance.md](../docs/performance.md#the-price-with-1-s-checkpoints) has the method and the other figures. Here are all three runs of each kind, in their order.
+A byte between zones for each reading costs $0.02 for a billion.
+
+| bytes between zones for each reading | `36dc65a7`, no bucket | `725318ac`, no bucket | `725318ac`, priced |
+| --- | --- | --- | --- |
+| producers | 30.4; 30.4; 30.4 | 0 | 0 |
+| relays between brokers | 0 | 4.3; 4.3; 4.3 | 4.3; 4.3; 4.3 |
+| the log's writes | 29.5; 29.5; 29.5 | 9.6; 9.6; 9.6 | 9.2; 9.2; 9.2 |
+| fetches | 6.0; 6.0; 10.6 | 0 | 0 |
+| exchanges | 8.3; 8.3; 8.3 | 8.3; 8.3; 8.3 | 8.3; 8.2; 8.3 |
+| the workers' writes to stores | 45.7; 45.6; 45.8 | 57.6; 58.0; 56.6 | 3.9; 3.7; 3.9 |
+| of those, snapshots | not split | 30.3; 30.6; 29.2 | 0 |
+| merges and queries | 25.5; 25.9; 26.4 | 15.5; 21.1; 22.1 | 0.1; 0.1; 0.1 |
+| control | 3.5; 3.5; 3.5 | 3.4; 3.5; 3.6 | 4.6; 4.6; 4.7 |
+| all | 148.8; 149.2; 154.5 | 98.9; 104.8; 104.5 | 30.4; 30.2; 30.6 |
+| dollars for a billion readings, with all other parts | 4.149; 4.154; 4.259 | 3.269; 3.386; 3.382 | 1.083; 1.074; 1.085 |
+
+**The priced run is $0.083 over,** which is what 4.2 bytes between zones cost. In the median run:
+
+- Traffic is $0.609. The log's writes are $0.18 of it, exchanges $0.17, control $0.09, relays $0.09, and what workers still write to stores $0.08.
+- The disks are $0.151, for 1.6 bytes a reading. Those are the log's dictionaries of keys, whose share a short run overstates. We have not measured a long one.
+- Requests are $0.140. The workers' 638 PUTs are $0.066, all 5,840 GETs $0.049, listings $0.017, and the other PUTs $0.008. The ledger nodes make 3,634 of the GETs.
+- The bucket's storage is $0.128, of which the log is $0.103 and the ledger's objects $0.025. CPU is $0.056.
+
+The worst lag was 1.81 to 1.85 s, and a run counts up to 2 s. So there is little room to save requests by waiting longer.
+
+**The run without a bucket is $0.18 over,** which is 9.1 bytes between zones. Even its best run missed. Two parts grew, each by the medians:
+
+- The workers' writes went from 45.7 to 57.6 bytes, which adds $0.24, more than the whole miss. They are now 55% of the traffic.
+- The kept log went from 12.2 to 13.3 bytes with its replicas, which adds $0.10.
+
+Merges and queries are the next largest traffic, at $0.42, and they account for nearly all of the spread between runs.
+
+**CPU and memory got worse.** Without a bucket, the thousand readings per CPU-second went from 398; 426; 456 to 272; 280; 289, and memory from 3,071 to 3,880 MiB.
+That adds only $0.016 to the price, but whoever owns the machines feels it. These runs took no profile, so they do not say which change is the cause.
