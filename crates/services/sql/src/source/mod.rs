@@ -8,6 +8,7 @@ mod expiry;
 mod filters;
 mod log;
 mod patience;
+mod resolved;
 mod rows;
 pub(crate) mod shown;
 mod table;

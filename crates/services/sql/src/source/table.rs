@@ -16,8 +16,9 @@ use weir_catalog::incarnations::EpochGap;
 use weir_ledger::{Epoch, EpochFilter, Relation, Scan};
 
 use super::log::Topic;
+use super::resolved::Resolved;
 use super::rows::Rows;
-use super::shown::{Shown, ViewRelation};
+use super::shown::Shown;
 use super::{Contents, Errand, Fetched, Lender, Loan, columns, expiry, filters};
 use crate::error::{SqlError, SqlState};
 use crate::variables::EXPIRED_CHANGES;
@@ -55,7 +56,8 @@ impl LedgerTables {
 
     /// The bytes of one copy of a table's files, or `None` for a topic. It blocks, so the runtime must have several threads.
     pub fn size(&self, name: &str) -> Result<Option<u64>, SqlError> {
-        let Some(stored) = self.view(name).map(|view| view.stored).or(self.relation(name).cloned()) else {
+        let Some(stored) = self.contents.view(name).map(|view| view.stored).or(self.contents.table(name).cloned())
+        else {
             return Ok(None);
         };
         let answer = self.loan.ask(Errand::Measure(stored.name));
@@ -69,26 +71,21 @@ impl LedgerTables {
         let table = table.strip_prefix(TOPIC_PREFIX)?;
         self.contents.topics.iter().map(String::as_str).find(|topic| table_of_topic(topic) == table)
     }
-
-    fn relation(&self, name: &str) -> Option<&Relation> {
-        self.contents.tables().find(|relation| relation.name == name)
-    }
-
-    fn view(&self, name: &str) -> Option<ViewRelation> {
-        self.contents.views(name).find(|view| view.name == name)
-    }
 }
 
 #[async_trait]
 impl SchemaProvider for LedgerTables {
     fn table_names(&self) -> Vec<String> {
         let topics = self.contents.topics.iter().map(|topic| name_of_topic(topic));
-        let tables = self.contents.tables().map(|it| it.name.clone()).filter(|name| self.view(name).is_none());
+        let tables = self.contents.tables().map(|it| it.name.clone()).filter(|name| self.contents.view(name).is_none());
         tables.chain(self.contents.views("").map(|view| view.name)).chain(topics).collect()
     }
 
     fn table_exist(&self, name: &str) -> bool {
-        name == VIEW_SOURCES || self.relation(name).is_some() || self.view(name).is_some() || self.topic(name).is_some()
+        name == VIEW_SOURCES
+            || self.contents.table(name).is_some()
+            || self.contents.view(name).is_some()
+            || self.topic(name).is_some()
     }
 
     async fn table(&self, name: &str) -> Result<Option<Arc<dyn TableProvider>>> {
@@ -98,16 +95,12 @@ impl SchemaProvider for LedgerTables {
         } else if let Some(topic) = self.topic(name) {
             return Ok(Some(Arc::new(Topic::new(topic, self.loan.clone()))));
         }
-        let (relation, shown, problem, changed_in) = match (self.view(name), self.relation(name)) {
-            (Some(view), _) => (view.stored, Some(view.shown), view.problem, view.changed_in),
-            (None, Some(relation)) => {
-                (relation.clone(), None, None, self.contents.views.as_ref().and_then(|it| it.emptied_in))
-            }
-            (None, None) => return Ok(None),
+        let Some(Resolved { relation, shown, problem, changed_in }) = self.contents.resolve(name)? else {
+            return Ok(None);
         };
         Ok(Some(Arc::new(Table {
             schema: shown.as_ref().map_or_else(|| columns::schema(&relation), |shown| shown.schema.clone()),
-            relation,
+            relation: relation.into_owned(),
             shown,
             problem,
             changed_in,

@@ -1,0 +1,38 @@
+//! From a table's name to what is stored for it.
+
+use std::borrow::Cow;
+
+use weir_ledger::{Epoch, Relation};
+
+use super::Contents;
+use super::shown::{Shown, ViewRelation};
+use crate::error::{Result, SqlError};
+
+/// A table or a materialized view, as a statement reads it.
+pub(crate) struct Resolved<'a> {
+    pub relation: Cow<'a, Relation>,
+    /// For a materialized view: how it is shown, and why it has no answer.
+    pub(super) shown: Option<Shown>,
+    pub problem: Option<SqlError>,
+    /// When an upgrade changed it, or put it in the place of another.
+    pub changed_in: Option<Epoch>,
+}
+
+impl Contents {
+    /// Every statement gets the ledger's tables here, each time that it runs, whether a backend answers it or the node.
+    pub fn resolve(&self, name: &str) -> Result<Option<Resolved<'_>>> {
+        if let Some(ViewRelation { stored, shown, problem, changed_in, .. }) = self.view(name) {
+            return Ok(Some(Resolved { relation: Cow::Owned(stored), shown: Some(shown), problem, changed_in }));
+        }
+        let changed_in = self.views.as_ref().and_then(|it| it.emptied_in);
+        Ok(self.table(name).map(|it| Resolved { relation: Cow::Borrowed(it), shown: None, problem: None, changed_in }))
+    }
+
+    pub(super) fn table(&self, name: &str) -> Option<&Relation> {
+        self.tables().find(|relation| relation.name == name)
+    }
+
+    pub(super) fn view(&self, name: &str) -> Option<ViewRelation> {
+        self.views(name).find(|view| view.name == name)
+    }
+}
