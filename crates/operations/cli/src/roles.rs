@@ -63,8 +63,8 @@ fn plan(PlanRequest { statements, previous, release, drops, version, parts }: Pl
     let mut job = SqlJob::plan(&statements, previous.as_ref(), release)?.dropping(previous.as_ref(), &drops)?;
     anyhow::ensure!(
         release == 1 || version >= ClusterVersion::THIRD || !job.needs_version_3()?,
-        "the options `start_at`, `start_offsets`, `compacted` and `inherited`, and a second source of a topic, need \
-         `weir raise-version` first"
+        "this job needs `weir raise-version` first. So does any with a second source of a topic, `start_at`, \
+         `start_offsets`, `compacted`, `inherited`, `timestamps`, METADATA, a rounded time or regexp_extract()"
     );
     job = match &previous {
         Some(previous) if version >= ClusterVersion::THIRD => job.succeeding(previous, parts.as_deref(), &drops)?,

@@ -36,9 +36,10 @@ pub(crate) async fn find_conflict(
         return Ok(None);
     };
     let (name, decoder) = (alone.relations[0].name.clone(), RefCell::new(statement.decoder()));
-    let decode = move |Record { partition, offset, appended_ms, key, value, .. }: Record<'_>| {
+    let decode = move |Record { partition, offset, timestamp_ms, appended_ms, key, value }: Record<'_>| {
         let about = |weight| About { partition, offset, is_history: false, weight, appended_ms };
-        decoder.borrow_mut().record_by(rules, key, value).ok().map(|it| (it.row.to_vec(), about(it.weight)))
+        let at = weir_views::Coordinates { partition, offset, timestamp_ms, appended_ms };
+        decoder.borrow_mut().at(at).record_by(rules, key, value).ok().map(|it| (it.row.to_vec(), about(it.weight)))
     };
     let (topic, mut runner) =
         (weir::log::locate(environment, &statement.topic, decode).without_witness(), Runner::new(alone));

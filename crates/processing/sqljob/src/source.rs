@@ -15,7 +15,7 @@ use weir::{Data, Key, Pipeline, SideOutput, Stream, Token, Tokenizer};
 use weir_columns::Malformed;
 use weir_engine::{BatchOperator, BatchOutput};
 use weir_runtime::faults::{planted, show};
-use weir_views::{Changes, Decoded, Source};
+use weir_views::{Changes, Coordinates, Decoded, Source};
 
 use crate::backlog::Backlog;
 use crate::catch_up::{Batch, CatchUp, Duty};
@@ -233,10 +233,11 @@ struct Decoder {
 impl weir::log::Decoder for Decoder {
     type Output = Read;
 
-    fn record(&self, Record { partition, offset, appended_ms, key, value, .. }: Record<'_>) -> Read {
+    fn record(&self, Record { partition, offset, timestamp_ms, appended_ms, key, value }: Record<'_>) -> Read {
         let (origin, decoders) = (Origin { partition, appended_ms }, &mut *self.decoders.borrow_mut());
         let running = decoders.iter_mut().filter(|(part, ..)| !self.catch_up.is_retired(*part));
         let mut verdicts = running.map(|(part, it, progress)| {
+            let it = it.at(Coordinates { partition, offset, timestamp_ms, appended_ms });
             self.verdict(*part, origin, offset, it.record_by(progress.rules(partition)(offset), key, value))
         });
         let own = verdicts.next().expect("the job's own source runs");
@@ -248,7 +249,8 @@ impl weir::log::Decoder for Decoder {
         let (first, partition, mut decoders) = (output.len(), origin.partition, self.decoders.borrow_mut());
         for (part, decoder, progress) in decoders.iter_mut().filter(|(part, ..)| !self.catch_up.is_retired(*part)) {
             let (is_other, rules) = (output.len() > first, progress.rules(partition));
-            decoder.rows(
+            let at = Coordinates { partition, offset: base_offset, timestamp_ms: 0, appended_ms: origin.appended_ms };
+            decoder.at(at).rows(
                 objects,
                 indexes.clone().take_while(|_| is_other || self.has_room()),
                 |index| rules(base_offset + index as i64),

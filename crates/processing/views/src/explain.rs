@@ -73,6 +73,10 @@ impl Plan {
                 Some(key) => format!("one row for each {}", tuple(&picked(&names, key))),
             };
             _ = writeln!(text, "  {name} ({}) from {}: {key}", names.join(", "), described[view.node].label);
+            if let (None, Some(growth)) = (&view.key, &described[view.node].growth) {
+                let advice = "A view with a key keeps no counts";
+                _ = writeln!(unbounded, "  {name} counts the copies of each row, which grows with {growth}. {advice}.");
+            }
             let is_needed = self.needed_by([view.node]);
             for (node, source) in self.sources().filter(|(node, _)| is_needed[*node]) {
                 let (name, start) = (quote_identifier(&self.nodes[node].owner), source.start.as_ref());
@@ -112,6 +116,7 @@ fn describe(node: &Node, inputs: &[&Described]) -> Described {
             step: format!("take the latest record of {label} for each {}", tuple(&picked(names, key))),
             keeps: Some("each key's row, and the key alone once that is deleted".into()),
             growth: None,
+            unbounded: Some((format!("each new {}", tuple(&picked(names, key))), "For events, use dedup_by instead")),
             ..same
         },
         Operator::Project(values) => {

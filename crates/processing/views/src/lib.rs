@@ -24,7 +24,7 @@ mod rows;
 mod runner;
 
 pub use self::changes::Changes;
-pub use self::decoder::{Decoded, Decoder, Rules};
+pub use self::decoder::{Coordinates, Decoded, Decoder, Rules};
 pub use self::entries::{Entries, Names};
 pub use self::failures::{Failure, Failures};
 pub use self::operators::{Receiver, Role, Sender};

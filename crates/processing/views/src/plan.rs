@@ -12,11 +12,11 @@ use serde::{Deserialize, Deserializer, Serialize, Serializer};
 use siphasher::sip128::SipHasher24;
 use weir_dialect::{Result, SqlState, StoredType};
 
+use crate::decoder::Metadata;
 use crate::operators::{Operator, Role};
 
 const FORMAT: u32 = 1;
-/// That of a plan that needs cluster version 3: a source has a start or allows compaction, a topic has several, or a
-/// node inherits.
+/// That of a plan that needs cluster version 3, since 0.3.0 would ignore or refuse some of it.
 const SECOND_FORMAT: u32 = 2;
 
 /// A job that has been checked, and can run.
@@ -148,6 +148,9 @@ pub struct Source {
     /// Whether it does without the records that compaction had removed before it read them for the first time.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub allows_compaction: bool,
+    /// If a time may be a number: so many microseconds after 1970 are its unit.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub time_unit: Option<i64>,
 }
 
 /// The options `start_at` and `start_offsets`.
@@ -178,6 +181,12 @@ pub struct SourceColumn {
     pub(crate) digits: Option<(i32, i32)>,
     /// That of a `varchar`.
     pub(crate) length: Option<usize>,
+    /// A time is rounded to so many digits of a second.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub(crate) places: Option<u8>,
+    /// What it holds in place of a field.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub(crate) metadata: Option<Metadata>,
 }
 
 /// `CREATE SINK`
@@ -199,10 +208,14 @@ impl Plan {
     /// Gives it the earliest format that has all of its nodes.
     pub(crate) fn choose_format(&mut self) {
         let mut topics = BTreeSet::new();
-        let is_plain = |it: &Source| it.start.is_none() && !it.allows_compaction;
+        let is_plain = |it: &Source| {
+            let has_new_column = it.columns.iter().any(|it| it.places.is_some() || it.metadata.is_some());
+            it.start.is_none() && !it.allows_compaction && it.time_unit.is_none() && !has_new_column
+        };
         let fits_first = self.sources().all(|(_, source)| is_plain(source) && topics.insert(&source.topic));
         let inherits = self.nodes.iter().any(|node| node.inherits_from().is_some());
-        self.format = if fits_first && !inherits { FORMAT } else { SECOND_FORMAT };
+        let has_new_kernel = String::from_utf8_lossy(&json(&self.nodes)).contains(r#"{"Call":["regexp_extract""#);
+        self.format = if fits_first && !inherits && !has_new_kernel { FORMAT } else { SECOND_FORMAT };
     }
 
     /// Whether 0.3.0 could not run it.

@@ -4,6 +4,7 @@
 //! refuses one: whatever is unusual is printed, and judged as text.
 
 mod envelopes;
+mod metadata;
 mod values;
 
 use std::borrow::Cow;
@@ -18,6 +19,8 @@ use weir_columns::json::Objects;
 use weir_columns::{Malformed, Printer, Row, Token};
 use weir_dialect::Type;
 
+pub use self::metadata::Coordinates;
+pub(crate) use self::metadata::{METADATA, Metadata};
 use self::values::Column;
 use crate::plan::Source;
 use crate::rows::NULL;
@@ -44,6 +47,7 @@ pub struct Decoder {
     starts: Vec<usize>,
     id: Vec<u8>,
     growth: Option<Rc<Cell<usize>>>,
+    at: Coordinates,
 }
 
 /// A record that fits its source.
@@ -69,13 +73,14 @@ impl Source {
     /// For its records.
     pub fn decoder(&self) -> Decoder {
         Decoder {
-            columns: self.columns.iter().cloned().map(Column::new).collect(),
+            columns: self.columns.iter().map(|it| Column::new(it.clone(), self.time_unit)).collect(),
             key: self.key.clone(),
             id_columns: self.dedup.iter().flat_map(|dedup| dedup.columns.clone()).collect(),
             row: Vec::new(),
             starts: vec![0; self.columns.len() + 1],
             id: Vec::new(),
             growth: None,
+            at: Coordinates::default(),
         }
     }
 }
@@ -85,6 +90,12 @@ impl Decoder {
     #[must_use]
     pub fn counting_growth_in(self, bytes: &Rc<Cell<usize>>) -> Decoder {
         Decoder { growth: Some(bytes.clone()), ..self }
+    }
+
+    /// Says where the next record lies. For [`Decoder::rows`], that is the first of the batch.
+    pub fn at(&mut self, coordinates: Coordinates) -> &mut Decoder {
+        self.at = coordinates;
+        self
     }
 
     /// A new record's row, or the reason for which it is rejected.
@@ -99,6 +110,7 @@ impl Decoder {
         let (part, bytes) = match (key, value) {
             (_, Some(value)) => ("value", value),
             _ if self.key.is_empty() => return Err("the value is null, and the source has no primary key".into()),
+            _ if self.key.iter().all(|&it| self.columns[it].declared.metadata.is_some()) => ("key", &b"{}"[..]),
             (Some(key), None) => ("key of a record with a null value", key),
             (None, None) => return Err("the value is null, and no key names the row to delete".into()),
         };
@@ -112,7 +124,11 @@ impl Decoder {
         let room = &mut { MOST_GROWTH_BYTES };
         for (position, (column, field)) in self.columns.iter().zip(fields).enumerate() {
             if value.is_some() || self.key.contains(&position) {
-                let (before, outcome) = (*room, column.put_json(field, &mut self.row, room));
+                let before = *room;
+                let outcome = match column.declared.metadata {
+                    Some(metadata) => column.put_metadata(metadata, (&self.at, key), &mut self.row),
+                    None => column.put_json(field, &mut self.row, room),
+                };
                 self.growth.iter().for_each(|bytes| bytes.set(bytes.get() + before - *room));
                 outcome.map_err(|cause| format!("{}: {cause}", column.name()))?;
             } else {
@@ -133,8 +149,10 @@ impl Decoder {
         each: &mut Each<'_>,
     ) -> Result<(), Malformed> {
         let layouts = Vec::from_iter((0..objects.block().shapes().len()).map(|shape| self.layout(objects, shape)));
+        let base_offset = self.at.offset;
         for index in indexes {
             let record = objects.block().row(index);
+            (self.at.offset, self.at.timestamp_ms) = (base_offset + index as i64, objects.block().timestamps()[index]);
             match layouts[record.shape_number()].as_ref().and_then(|layout| self.accept(layout, record)) {
                 Some(()) => each(index, Ok(self.decoded(1))),
                 None => printer
@@ -146,7 +164,8 @@ impl Decoder {
     }
 
     fn layout(&self, objects: &Objects, shape: usize) -> Option<Layout> {
-        let members = Vec::from_iter(objects.members(shape)?);
+        let needs_key = self.columns.iter().any(|it| it.declared.metadata == Some(Metadata::Key));
+        let members = Vec::from_iter(objects.members(shape).filter(|_| !needs_key)?);
         self.check_envelope(members.iter().map(|(name, _)| *name)).ok()?;
         let fields = self.by_column(members.into_iter()).ok()?;
         let slots = fields.into_iter().map(|field| field.map_or(Some(None), |slot| slot.map(Some)));
@@ -162,7 +181,12 @@ impl Decoder {
         layout.unread_slots.iter().all(is_valid).then_some(())?;
         self.row.clear();
         for ((column, slot), end) in self.columns.iter().zip(&layout.slots).zip(&mut self.starts[1..]) {
-            column.put_token(slot.map_or(Ok(Token::Null), |slot| record.token(slot)).ok()?, &mut self.row)?;
+            match column.declared.metadata {
+                Some(metadata) => column.put_metadata(metadata, (&self.at, None), &mut self.row).ok()?,
+                None => {
+                    column.put_token(slot.map_or(Ok(Token::Null), |slot| record.token(slot)).ok()?, &mut self.row)?
+                }
+            }
             *end = self.row.len();
         }
         Some(())
@@ -178,7 +202,7 @@ impl Decoder {
         for (name, value) in members {
             let position =
                 names().position(|it| it == name).or_else(|| names().position(|it| it.eq_ignore_ascii_case(name)));
-            if let Some(position) = position
+            if let Some(position) = position.filter(|&it| self.columns[it].declared.metadata.is_none())
                 && fields[position].replace(value).is_some()
             {
                 return Err(format!("{}: the field appears twice", self.columns[position].name()));

@@ -8,24 +8,30 @@ use datafusion::arrow::datatypes::DataType;
 use weir_columns::Token;
 use weir_dialect::{Date, Numeric, Output, SqlError, Timestamp, TimestampTz, Type, constrain, from_text, jsonb_within};
 
+use super::{Coordinates, Metadata};
 use crate::plan::SourceColumn;
 use crate::rows::{NULL, Rows, put_float, put_integer, put_text, put_wide};
 
 /// Up to this a float holds a number's digits exactly, so that one division rounds as reading the text does.
 const EXACT_DIGITS: u64 = 1 << 53;
+/// The years 1 to 9999, in microseconds after 1970.
+const TIMES: std::ops::Range<i64> = -62_135_596_800_000_000..253_402_300_800_000_000;
+/// PostgreSQL rounds a half away from this.
+const YEAR_2000: i64 = 946_684_800_000_000;
 
 pub(super) struct Column {
-    declared: SourceColumn,
+    pub declared: SourceColumn,
     pub kind: Type,
     /// For a `numeric` that is held as an integer: its scale, and what that integer stays below.
     fixed: Option<(u8, u128)>,
+    time_unit: Option<i64>,
 }
 
 impl Column {
-    pub fn new(declared: SourceColumn) -> Self {
+    pub fn new(declared: SourceColumn, time_unit: Option<i64>) -> Self {
         let digits = declared.digits.filter(|_| matches!(declared.kind.0, DataType::Decimal128(..)));
         let fixed = digits.map(|(precision, scale)| (scale as u8, 10u128.pow(precision as u32)));
-        Self { kind: Type::of(&declared.kind.0).expect("a stored type is one of SQL"), fixed, declared }
+        Self { kind: Type::of(&declared.kind.0).expect("a stored type is one of SQL"), fixed, declared, time_unit }
     }
 
     pub fn name(&self) -> &str {
@@ -40,21 +46,57 @@ impl Column {
             (Token::Integer(number), Type::BigInt) => put_integer(row, number),
             (Token::Integer(number), Type::Integer) => put_integer(row, i32::try_from(number).ok()?.into()),
             (Token::Integer(number), Type::SmallInt) => put_integer(row, i16::try_from(number).ok()?.into()),
+            (Token::Integer(number), Type::Timestamp | Type::TimestampTz) => {
+                self.put_time(number.checked_mul(self.time_unit?).filter(|it| TIMES.contains(it))?, row)
+            }
             (Token::Integer(digits), _) => self.put_decimal(digits, 0, row)?,
             (Token::Decimal { digits, scale }, _) => self.put_decimal(digits, scale, row)?,
             (Token::Quoted(bytes), Type::Text) if self.declared.length.is_none_or(|most| bytes.len() <= most) => {
                 put_text(row, if bytes.is_ascii() { bytes } else { text(bytes)?.as_bytes() });
             }
             (Token::Quoted(bytes), Type::TimestampTz) => {
-                put_integer(row, TimestampTz::parse_with_zone(text(bytes)?).ok()?.0)
+                self.put_time(TimestampTz::parse_with_zone(text(bytes)?).ok()?.0, row)
             }
-            (Token::Quoted(bytes), Type::Timestamp) => put_integer(row, Timestamp::parse(text(bytes)?).ok()?.0),
+            (Token::Quoted(bytes), Type::Timestamp) => self.put_time(Timestamp::parse(text(bytes)?).ok()?.0, row),
             (Token::Quoted(bytes), Type::Date) => put_integer(row, Date::parse(text(bytes)?).ok()?.0.into()),
             (Token::Bool(value), Type::Boolean) => put_integer(row, value.into()),
             (Token::Null, _) if !self.declared.not_null => row.push(NULL),
             _ => return None,
         }
         Some(())
+    }
+
+    #[inline(always)]
+    fn put_time(&self, micros: i64, row: &mut Vec<u8>) {
+        let Some(places) = self.declared.places else { return put_integer(row, micros) };
+        let (unit, since) = (10i64.pow(6 - u32::from(places)), micros - YEAR_2000);
+        put_integer(row, (YEAR_2000 + since.signum() * ((since.abs() + unit / 2) / unit * unit)).min(TIMES.end - unit));
+    }
+
+    /// Appends the value of a column that is `metadata`, or says why it does not fit.
+    pub fn put_metadata(
+        &self,
+        metadata: Metadata,
+        (at, key): (&Coordinates, Option<&[u8]>),
+        row: &mut Vec<u8>,
+    ) -> Result<(), String> {
+        let time_ms = if metadata == Metadata::Timestamp { Some(at.timestamp_ms) } else { at.appended_ms };
+        let time = time_ms.and_then(|ms| ms.checked_mul(1000)).filter(|it| (0..TIMES.end).contains(it));
+        match (metadata, key, time) {
+            (Metadata::Partition, ..) => put_integer(row, at.partition.into()),
+            (Metadata::Offset, ..) => put_integer(row, at.offset),
+            (Metadata::Key, Some(key), _) if self.kind == Type::Bytes => put_text(row, key),
+            (Metadata::Key, Some(key), _) => {
+                self.put_string(str::from_utf8(key).map_err(|_| "the key is not UTF-8")?, row)?
+            }
+            (Metadata::Timestamp | Metadata::AppendTime, _, Some(time)) => self.put_time(time, row),
+            (Metadata::AppendTime, ..) => {
+                return Err("the topic does not have message.timestamp.type=LogAppendTime".into());
+            }
+            _ if self.declared.not_null => return Err(format!("the record has no {}", metadata.name())),
+            _ => row.push(NULL),
+        }
+        Ok(())
     }
 
     fn put_decimal(&self, digits: i64, scale: u8, row: &mut Vec<u8>) -> Option<()> {
@@ -96,6 +138,10 @@ impl Column {
             }
             // Amounts often come in quotes, so that nobody on the way takes them for floats.
             Type::Numeric => (is_number || is_string, "a number"),
+            Type::Timestamp | Type::TimestampTz if self.time_unit.is_some() => {
+                (is_string, "a string, or a whole number that is a time before the year 10000")
+            }
+            Type::Timestamp | Type::TimestampTz if is_number => (false, "a string (see the option timestamps)"),
             _ => (is_string, "a string"),
         };
         let text = match is_string {
@@ -103,10 +149,14 @@ impl Column {
             true => Cow::Owned(serde_json::from_str(json).map_err(|_| "the string has an invalid escape")?),
             false => Cow::Borrowed(json),
         };
+        self.put_string(&text, row)
+    }
+
+    fn put_string(&self, text: &str, row: &mut Vec<u8>) -> Result<(), String> {
         match self.declared.length {
             _ if text.contains('\0') => Err("a string cannot have \\u0000".into()),
             Some(most) if text.chars().count() > most => Err(format!("the string has more than {most} characters")),
-            _ => self.put_parsed(&text, row).map_err(|error| error.message),
+            _ => self.put_parsed(text, row).map_err(|error| error.message),
         }
     }
 
@@ -115,7 +165,8 @@ impl Column {
         let mut put_column = |column: ArrayRef| row.extend_from_slice(Rows::encode(&[column], 1).get(0));
         match (self.kind, self.declared.digits) {
             (Type::Text, _) => put_text(row, text.as_bytes()),
-            (Type::TimestampTz, _) => put_integer(row, TimestampTz::parse_with_zone(text)?.0),
+            (Type::TimestampTz, _) => self.put_time(TimestampTz::parse_with_zone(text)?.0, row),
+            (Type::Timestamp, _) => self.put_time(Timestamp::parse(text)?.0, row),
             (_, Some((precision, scale))) => match constrain(text.parse()?, precision, scale)? {
                 value if self.fixed.is_some() => {
                     put_wide(row, value.units().try_into().expect("it has 38 digits at most"))

@@ -51,7 +51,7 @@ impl Planner<'_> {
             left.set(left.get().checked_sub(1)?);
             Some(Found::View(view.query.clone(), view.columns.clone(), Vec::new()))
         };
-        Ok(weir_dialect::bind(query, &Context { views, ..Context::new(&self.tables) })?.plan)
+        Ok(weir_dialect::bind(query, &Context { views, ..self.context() })?.plan)
     }
 
     /// False only if no row can make `plan` fail. All readers of such a plain view share its state.

@@ -1,6 +1,7 @@
 //! Reads a job's statements, and makes its [`Plan`].
 
 mod calls;
+mod clauses;
 mod facts;
 mod graph;
 mod indexes;
@@ -33,6 +34,17 @@ use crate::plan::{Plan, Relation, RelationKind, fingerprint};
 
 /// Planning recurses as deeply as expressions nest. Untouched stack costs no memory.
 const STACK_BYTES: usize = 256 << 20;
+
+/// How other engines' statements begin, and what to write instead.
+const MISTAKEN: [(&[&str], &str); 6] = [
+    (&["create", "table"], SOURCE_FOR_TABLE),
+    (&["create", "temporary", "table"], SOURCE_FOR_TABLE),
+    (&["create", "stream"], SOURCE_FOR_TABLE),
+    (&["create", "function"], "Write the function's expression out, or write the job in Rust"),
+    (&["insert"], "Write CREATE MATERIALIZED VIEW name AS SELECT …, and CREATE SINK to send that to a topic"),
+    (&["select"], "Write CREATE MATERIALIZED VIEW name AS SELECT …"),
+];
+const SOURCE_FOR_TABLE: &str = "To read a topic, write CREATE SOURCE name (column TYPE, …) WITH (topic = 'NAME')";
 
 struct Planner<'a> {
     graph: Graph,
@@ -87,6 +99,7 @@ impl Plan {
 }
 
 fn plan_here(text: &str, earlier: &[Plan]) -> Result<Plan> {
+    let text = &if text.len() > statements::MOST_BYTES { text.into() } else { clauses::without_backticks(text) };
     let lines = Vec::from_iter(text.split_inclusive('\n'));
     let statements = statements::split(text, &lines)?;
     let mut planner = Planner {
@@ -115,7 +128,9 @@ impl Planner<'_> {
     fn statement(&mut self, statement: &Statement) -> Result<()> {
         self.read_relations.clear();
         self.graph.fences.clear();
-        if statement.has(0, "alter") {
+        if let Some((.., advice)) = MISTAKEN.iter().find(|(words, _)| statement.has_all(0, words)) {
+            return Err(SqlState::NOT_SUPPORTED.error(format!("{}. {advice}", unknown_statement())));
+        } else if statement.has(0, "alter") {
             return self.alter(statement);
         } else if !statement.has(0, "create") {
             return Err(unknown_statement());
@@ -124,17 +139,17 @@ impl Planner<'_> {
         } else if statement.has(1, "index") {
             return self.index(statement);
         }
-        let parsed = statement.parse()?;
-        let wording = statement.wording(&parsed);
+        let (parsed, clauses) = statement.parse()?;
+        let wording = statement.wording(&parsed, &clauses);
         match parsed {
-            ast::Statement::CreateTable(table) if statement.has(1, "source") => self.source(&table, &wording),
+            ast::Statement::CreateTable(table) if statement.has(1, "source") => self.source(&table, &clauses, &wording),
             ast::Statement::CreateView(view) => self.view(&view, &wording),
             _ => Err(unknown_statement()),
         }
     }
 
     fn view(&mut self, view: &CreateView, wording: &str) -> Result<()> {
-        let is_plain = !(view.or_replace || view.or_alter || view.temporary || view.if_not_exists);
+        let is_plain = !(view.or_replace || view.or_alter || view.temporary && view.materialized || view.if_not_exists);
         if !is_plain || view.options != CreateTableOptions::None {
             return Err(unknown_statement());
         }
@@ -162,7 +177,11 @@ impl Planner<'_> {
 
     /// For an eager plan.
     fn bind(&self, query: &ast::Query) -> Result<Bound> {
-        weir_dialect::bind(query, &Context { refuses_negative_zeros: true, ..Context::new(&self.tables) })
+        weir_dialect::bind(query, &Context { refuses_negative_zeros: true, ..self.context() })
+    }
+
+    fn context(&self) -> Context<'_> {
+        Context { is_job: true, ..Context::new(&self.tables) }
     }
 
     /// Makes `name` the owner of the nodes to come.

@@ -13,19 +13,21 @@ use sqlparser::ast::{
 use sqlparser::tokenizer::Token;
 use weir_dialect::{Argument, Declared, Interval, Result, SqlError, SqlState, StoredType, Type, TypeName};
 
-use super::starts::{allows_compaction, start_of};
+use super::clauses::Clauses;
+use super::starts::{TIME_UNITS, allows_compaction, start_of};
 use super::statements::Statement;
 use super::{Planner, folded};
+use crate::decoder::{METADATA, Metadata};
 use crate::operators::Operator;
 use crate::plan::{Dedup, RelationKind, Sink, Source, SourceColumn};
 
 /// As in PostgreSQL.
 const MOST_COLUMNS: usize = 1600;
-const OPTIONS: [&str; 6] = ["topic", "dedup_by", "dedup_for", "start_at", "start_offsets", "compacted"];
+const OPTIONS: [&str; 7] = ["topic", "timestamps", "dedup_by", "dedup_for", "start_at", "start_offsets", "compacted"];
 const FORM_OF_SOURCE: &str = "cannot read this source. Write CREATE SOURCE name (column TYPE, …) WITH (topic = 'NAME')";
 
 impl Planner<'_> {
-    pub(super) fn source(&mut self, table: &CreateTable, wording: &str) -> Result<()> {
+    pub(super) fn source(&mut self, table: &CreateTable, clauses: &Clauses, wording: &str) -> Result<()> {
         self.begin(&table.name)?;
         let plain = CreateTableBuilder::new(table.name.clone()).columns(table.columns.clone());
         let plain = plain.constraints(table.constraints.clone()).table_options(table.table_options.clone()).build();
@@ -37,11 +39,13 @@ impl Planner<'_> {
             )));
         }
         let names = Vec::from_iter(table.columns.iter().map(|column| folded(&column.name)));
-        let mut columns = table.columns.iter().map(|column| self.column(column)).collect::<Result<Vec<_>>>()?;
+        let mut columns =
+            table.columns.iter().map(|column| self.column(column, clauses)).collect::<Result<Vec<_>>>()?;
         let (mut options, key) = (options_of(table)?, key_of(table, &names)?);
         key.iter().for_each(|&column| columns[column].not_null = true);
         let topic = self.new_topic(options.remove("topic").ok_or_else(|| invalid(FORM_OF_SOURCE))?, true)?;
         let (start, allows_compaction) = (start_of(&options)?, allows_compaction(&options)?);
+        let time_unit = options.get("timestamps").map(|name| time_unit_of(name)).transpose()?;
         let dedup = dedup_of(options, &names)?;
         if dedup.is_some() && !key.is_empty() {
             return Err(invalid(
@@ -61,7 +65,8 @@ impl Planner<'_> {
             )));
         }
         let types = Vec::from_iter(columns.iter().map(|column| column.kind.0.clone()));
-        let source = Source { topic: topic.clone(), key: key.clone(), dedup, columns, start, allows_compaction };
+        let source =
+            Source { topic: topic.clone(), key: key.clone(), dedup, columns, start, allows_compaction, time_unit };
         let mut node = self.graph.add(Operator::Source(source), &[], types.clone())?;
         if !key.is_empty() {
             node = self.graph.add(Operator::Latest(key.clone()), &[node], types)?;
@@ -105,9 +110,14 @@ impl Planner<'_> {
         }
     }
 
-    fn column(&self, column: &ColumnDef) -> Result<SourceColumn> {
+    fn column(&self, column: &ColumnDef, clauses: &Clauses) -> Result<SourceColumn> {
         let name = folded(&column.name);
-        let (digits, length) = match TypeName::of(&column.data_type).map(|it| (it.kind, it.declared)) {
+        let (written, places) = match &column.data_type {
+            // Nothing pads it.
+            ast::DataType::Char(length @ Some(_)) => (ast::DataType::Varchar(*length), None),
+            other => weir_dialect::native_type(other),
+        };
+        let (digits, length) = match TypeName::of(&written).map(|it| (it.kind, it.declared)) {
             Ok((Type::Numeric, Some(Declared::Numeric(precision, scale)))) => (Some((precision, scale)), None),
             Ok((Type::Text, Some(Declared::Varchar(length)))) => (None, length.map(|it| it as usize)),
             Ok((kind, None | Some(Declared::Unit(_)))) if !matches!(kind, Type::Array(_) | Type::Oid) => (None, None),
@@ -119,12 +129,32 @@ impl Planner<'_> {
             }
         };
         // It is held as the result of a cast to its type is.
-        let cast = format!("SELECT CAST(x AS {}) FROM (VALUES (NULL::text)) AS v (x)", column.data_type);
+        let cast = format!("SELECT CAST(x AS {written}) FROM (VALUES (NULL::text)) AS v (x)");
         let [ast::Statement::Query(query)] = &weir_dialect::parse(&cast)?[..] else { unreachable!("it is one query") };
         let kind = StoredType(self.bind(query)?.plan.schema().field(0).data_type().clone());
         let not_null = column.options.iter().any(|it| it.option == ColumnOption::NotNull);
-        Ok(SourceColumn { name, kind, not_null, digits, length })
+        let metadata = clauses.metadata.get(&name).map(|what| metadata_of(what, &name, &kind)).transpose()?;
+        let is_given = matches!(metadata, Some(Metadata::Partition | Metadata::Offset | Metadata::AppendTime));
+        Ok(SourceColumn { name, kind, not_null: not_null || is_given, digits, length, places, metadata })
     }
+}
+
+fn metadata_of(what: &str, column: &str, kind: &StoredType) -> Result<Metadata> {
+    match METADATA.iter().find(|(_, name, _)| *name == what) {
+        Some((metadata, _, types)) if types.iter().any(|it| it.data_type() == kind.0) => Ok(*metadata),
+        Some((.., [usual, _])) => {
+            Err(invalid(&format!("column \"{column}\" cannot hold the {what}. Make it a {usual}")))
+        }
+        None => Err(invalid(&format!(
+            "column \"{column}\" cannot be the METADATA '{what}'. There are {}",
+            METADATA.map(|(_, name, _)| name).join(", ")
+        ))),
+    }
+}
+
+fn time_unit_of(name: &str) -> Result<i64> {
+    let unit = TIME_UNITS.iter().find(|(known, _)| *known == name).map(|(_, micros)| *micros);
+    unit.ok_or_else(|| invalid("\"timestamps\" can be 'seconds', 'milliseconds' or 'microseconds'"))
 }
 
 fn options_of(table: &CreateTable) -> Result<BTreeMap<String, String>> {

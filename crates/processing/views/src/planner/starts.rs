@@ -7,6 +7,9 @@ use weir_dialect::{Result, SqlState, TimestampTz, Type, quote_identifier};
 
 use crate::plan::{Source, SourceColumn, Start};
 
+/// The values of the option `timestamps`, in microseconds.
+pub(super) const TIME_UNITS: [(&str, i64); 3] = [("seconds", 1_000_000), ("milliseconds", 1000), ("microseconds", 1)];
+
 pub(super) fn start_of(options: &BTreeMap<String, String>) -> Result<Option<Start>> {
     let start = match (options.get("start_at"), options.get("start_offsets")) {
         (None, None) => return Ok(None),
@@ -70,6 +73,8 @@ impl Source {
             let horizon = format!("{} seconds", dedup.horizon.as_secs_f64());
             options.extend([("dedup_by", names(&dedup.columns)), ("dedup_for", horizon)]);
         }
+        let unit = TIME_UNITS.iter().find(|(_, micros)| Some(*micros) == self.time_unit);
+        options.extend(unit.map(|(name, _)| ("timestamps", name.to_string())));
         options.extend(self.start.iter().map(Start::option));
         options.extend(self.allows_compaction.then(|| ("compacted", "allow".into())));
         let options = options.iter().map(|(name, value)| format!("{name} = '{}'", value.replace('\'', "''")));
@@ -84,6 +89,12 @@ impl SourceColumn {
             (_, Some(length)) => format!("varchar({length})"),
             _ => Type::of(&self.kind.0).map_or("text", Type::short_name).to_owned(),
         };
-        format!("{} {kind}{}", quote_identifier(&self.name), if self.not_null { " NOT NULL" } else { "" })
+        let places = self.places.map(|it| format!("({it})")).unwrap_or_default();
+        let metadata = self.metadata.map(|it| format!(" METADATA FROM '{}'", it.name())).unwrap_or_default();
+        format!(
+            "{} {kind}{places}{metadata}{}",
+            quote_identifier(&self.name),
+            if self.not_null { " NOT NULL" } else { "" }
+        )
     }
 }

@@ -5,7 +5,9 @@ use sqlparser::dialect::PostgreSqlDialect;
 use sqlparser::tokenizer::{Location, Token, TokenWithSpan, Tokenizer};
 use weir_dialect::{Result, SqlError, SqlState};
 
-const MOST_BYTES: usize = 1 << 20;
+use super::clauses::{Clauses, overwrite};
+
+pub(super) const MOST_BYTES: usize = 1 << 20;
 const MOST_STATEMENTS: usize = 1000;
 /// Of a view. A chain such as `1 + 1 + …` becomes a tree as deep as it is long.
 const MOST_WORDS_AND_OPERATORS: usize = 5000;
@@ -45,9 +47,27 @@ pub(super) fn split<'a>(text: &str, lines: &'a [&'a str]) -> Result<Vec<Statemen
 }
 
 impl Statement<'_> {
-    /// Whether the token at `position` is `keyword`.
+    /// Whether the token at `position` is `keyword`, which may also be a parenthesis or a comma.
     pub fn has(&self, position: usize, keyword: &str) -> bool {
-        self.word(position).is_some_and(|word| word.quote_style.is_none() && word.value.eq_ignore_ascii_case(keyword))
+        match (self.tokens.get(position).map(|it| &it.token), keyword) {
+            (Some(Token::Word(word)), _) => word.quote_style.is_none() && word.value.eq_ignore_ascii_case(keyword),
+            (Some(Token::LParen), "(") | (Some(Token::RParen), ")") | (Some(Token::Comma), ",") => true,
+            _ => false,
+        }
+    }
+
+    pub fn has_all(&self, position: usize, keywords: &[&str]) -> bool {
+        keywords.iter().zip(position..).all(|(keyword, position)| self.has(position, keyword))
+    }
+
+    /// The position of the comma or the parenthesis that ends the item of a list which begins at `start`.
+    pub fn end_of_item(&self, start: usize) -> usize {
+        let mut depth = 0;
+        let is_end = |&at: &usize| {
+            depth += i32::from(self.has(at, "(")) - i32::from(self.has(at, ")"));
+            depth < 0 || depth == 0 && self.has(at, ",")
+        };
+        (start..self.tokens.len()).find(is_end).unwrap_or(self.tokens.len())
     }
 
     pub fn word(&self, position: usize) -> Option<Ident> {
@@ -56,7 +76,7 @@ impl Statement<'_> {
     }
 
     /// A source has the syntax of a table, and is parsed as one. Positions in errors are those of the job's text.
-    pub fn parse(&self) -> Result<ast::Statement> {
+    pub fn parse(&self) -> Result<(ast::Statement, Clauses)> {
         if let Some(second) = (1..self.tokens.len()).find(|&at| self.has(at, "create")) {
             let line = self.tokens[second].span.start.line;
             return Err(SqlState::SYNTAX.error(format!("syntax error: end this statement with ; before line {line}")));
@@ -74,28 +94,24 @@ impl Statement<'_> {
             return Err(SqlState::TOO_COMPLEX.error(message));
         }
         let (start, end) = (self.tokens[0].span.start, self.tokens[self.tokens.len() - 1].span.end);
-        let mut text = "\n".repeat(start.line as usize - 1) + &" ".repeat(start.column as usize - 1);
-        match self.tokens.get(1).filter(|_| is_source) {
-            Some(it) => {
-                text.extend([self.between(start, it.span.start), "TABLE ".into(), self.between(it.span.end, end)])
-            }
-            None => text += &self.between(start, end),
-        }
-        weir_dialect::parse(&text)?.pop().ok_or_else(|| SqlState::SYNTAX.error("syntax error: this is no statement"))
+        let margin = "\n".repeat(start.line as usize - 1) + &" ".repeat(start.column as usize - 1);
+        let clauses = Clauses::of(self)?;
+        let parsed = weir_dialect::parse(&overwrite(&(margin + &self.between(start, end)), &clauses.edits))?.pop();
+        Ok((parsed.ok_or_else(|| SqlState::SYNTAX.error("syntax error: this is no statement"))?, clauses))
     }
 
     /// A text that no statement with another meaning has. Its hash is stored.
     ///
     /// That is the statement as it prints, if it reads back from there. But the printer drops quotes inside texts and names,
     /// and plans of 0.2.0 have the hashes of such prints. So one with quotes or backslashes in those is taken as written.
-    pub fn wording(&self, parsed: &ast::Statement) -> String {
+    pub fn wording(&self, parsed: &ast::Statement, clauses: &Clauses) -> String {
         let may_be_misprinted = |it: &TokenWithSpan| {
             let text = it.token.to_string();
             text.contains('\\') || text.matches(['\'', '"']).count() > 2
         };
         let printed = parsed.to_string();
         let reads_back = || weir_dialect::parse(&printed).is_ok_and(|again| again == std::slice::from_ref(parsed));
-        if !self.tokens.iter().any(may_be_misprinted) && reads_back() {
+        if clauses.is_empty() && !self.tokens.iter().any(may_be_misprinted) && reads_back() {
             return printed;
         }
         format!("written: {}", self.between(self.tokens[0].span.start, self.tokens[self.tokens.len() - 1].span.end))

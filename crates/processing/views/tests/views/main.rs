@@ -7,6 +7,7 @@ mod growth;
 mod indexes;
 mod pair;
 mod records;
+mod spelling;
 mod starts;
 mod stored;
 mod tpch;

@@ -31,7 +31,8 @@ pub struct Postgres {
 pub struct Pair<'a> {
     postgres: &'a Postgres,
     pub runner: Runner,
-    queries: Vec<String>,
+    /// As PostgreSQL is asked them.
+    pub queries: Vec<String>,
     views: Vec<View>,
     /// Decides how an epoch's messages are ordered and cut.
     chance: StdRng,

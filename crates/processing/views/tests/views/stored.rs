@@ -108,7 +108,10 @@ fn explaining_names_each_key_and_the_state_that_grows_without_bound() {
         assert!(text.contains(words), "{words}:\n{text}");
     }
     let keyed = "CREATE SOURCE s (k INT PRIMARY KEY) WITH (topic = 's'); CREATE MATERIALIZED VIEW v AS SELECT a.k FROM s a, s b";
-    assert!(Plan::new(keyed).unwrap().explain().ends_with("No state grows without bound.\n"));
+    assert!(Plan::new(keyed).unwrap().explain().contains("of s grows with each new k."));
+    let total = "CREATE SOURCE s (k INT) WITH (topic = 's'); CREATE MATERIALIZED VIEW v AS SELECT sum(k) FROM s";
+    assert!(Plan::new(total).unwrap().explain().ends_with("No state grows without bound.\n"));
+    assert!(Plan::new(&total.replace("sum(k)", "k")).unwrap().explain().contains("v counts the copies of each row"));
     assert!(Plan::new(&keyed.replace("PRIMARY KEY", "")).unwrap().explain().contains("grows with every record of s"));
 }
 

@@ -3,6 +3,7 @@
 use std::hash::{BuildHasher, RandomState};
 
 use datafusion::common::ScalarValue;
+use sqlparser::ast::BinaryOperator::Assignment;
 use sqlparser::ast::{
     self, DuplicateTreatment, Expr, FunctionArg, FunctionArgExpr, FunctionArgumentClause, FunctionArguments,
     OrderByExpr,
@@ -46,6 +47,15 @@ impl Binder<'_> {
         let (mut arguments, mut named, mut star) = (Vec::new(), Vec::new(), false);
         for argument in &list.args {
             match argument {
+                // The parser takes `name := value` for an operator.
+                FunctionArg::Unnamed(FunctionArgExpr::Expr(Expr::BinaryOp { left, op: Assignment, right })) => {
+                    match &**left {
+                        Expr::Identifier(label) if name == "make_interval" => {
+                            named.push((identifier(label)?, &**right))
+                        }
+                        _ => return Err(unsupported(format_args!("the argument {argument}"))),
+                    }
+                }
                 FunctionArg::Unnamed(FunctionArgExpr::Expr(value)) if named.is_empty() => arguments.push(value),
                 FunctionArg::Unnamed(FunctionArgExpr::Wildcard) if list.args.len() == 1 => star = true,
                 FunctionArg::ExprNamed { name: Expr::Identifier(label), arg: FunctionArgExpr::Expr(value), .. }
@@ -85,7 +95,11 @@ impl Binder<'_> {
     fn scalar_call(&mut self, call: &Call) -> Result<Typed> {
         if call.name == "grouping" {
             return self.grouping(&call.arguments);
+        } else if let Some(value) = self.foreign_call(call)? {
+            return Ok(value);
         }
+        // Its second argument is a keyword, and no column.
+        refuse_if(call.name == "normalize", "normalize()")?;
         let arguments = self.expressions(call.arguments.iter().copied())?;
         match self.set_function(&call.name, &arguments)? {
             Some(lists) => self.listed_call(&call.name, lists),

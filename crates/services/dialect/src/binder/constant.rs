@@ -38,7 +38,7 @@ impl Binder<'_> {
     }
 
     pub(super) fn interval(&mut self, interval: &ast::Interval) -> Result<Typed> {
-        use DateTimeField::{Day, Hour, Minute, Month, Second, Year};
+        use DateTimeField::{Day, Days, Hour, Hours, Minute, Minutes, Month, Months, Second, Seconds, Year, Years};
         let refused = || unsupported(interval);
         let Expr::Value(value) = &*interval.value else { return Err(refused()) };
         let Value::SingleQuotedString(text) = &value.value else { return Err(refused()) };
@@ -48,12 +48,16 @@ impl Binder<'_> {
             }
             (None, None) => return quoted(text)?.cast(Type::Interval),
             _ if text.parse::<i32>().is_err() => return Err(refused()),
-            (Some(Year), None) => "year",
-            (Some(Month), None) => "month",
-            (Some(Day), None) => "day",
-            (Some(Hour), None) => "hour",
-            (Some(Minute), None) => "minute",
-            (Some(Second), None) => "second",
+            // PostgreSQL would take a plural for an alias.
+            (Some(Years | Months | Days | Hours | Minutes | Seconds), _) if !self.context.is_job => {
+                return Err(refused());
+            }
+            (Some(Year | Years), None) => "year",
+            (Some(Month | Months), None) => "month",
+            (Some(Day | Days), None) => "day",
+            (Some(Hour | Hours), None) => "hour",
+            (Some(Minute | Minutes), None) => "minute",
+            (Some(Second | Seconds), None) => "second",
             _ => return Err(refused()),
         };
         Ok(quoted(&format!("{text} {unit}"))?.cast(Type::Interval)?.declared_as(Some(Declared::Unit(unit))))

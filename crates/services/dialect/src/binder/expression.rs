@@ -49,6 +49,13 @@ impl Binder<'_> {
                 data_type,
                 array: false,
                 format: None,
+            } if let Some(value) = self.foreign_cast(expr, data_type)? => Ok(value),
+            Expr::Cast {
+                kind: CastKind::Cast | CastKind::DoubleColon,
+                expr,
+                data_type,
+                array: false,
+                format: None,
             } => match (TypeName::of(data_type)?, &**expr) {
                 (target, Expr::Array(array)) if array.named && target.element().is_some() => {
                     target.cast(self.array(&array.elem, target.element())?)

@@ -95,7 +95,7 @@ impl Binder<'_> {
         is_paired: bool,
     ) -> Result<Source> {
         let ((left_plan, left), (right_plan, right)) = (left, right);
-        if let Some((name, _)) = right.tables.iter().find(|(name, _)| left.table(name).is_some()) {
+        if let Some((name, _)) = right.tables.iter().find(|(name, _)| !name.is_empty() && left.table(name).is_some()) {
             return Err(SqlState::DUPLICATE_ALIAS.error(format!("table name \"{name}\" specified more than once")));
         }
         let shared: Vec<String> = match constraint {
@@ -158,7 +158,7 @@ impl Binder<'_> {
 
     fn source(&mut self, factor: &TableFactor) -> Result<Source> {
         if let Some(function) = FunctionItem::of(factor)? {
-            return self.lone_function(&function);
+            return if function.gives_windows() { self.time_windows(&function) } else { self.lone_function(&function) };
         }
         match factor {
             TableFactor::Table {
@@ -177,9 +177,6 @@ impl Binder<'_> {
                 scope.hidden.extend(hidden.map(|column| (scope.tables[0].0.clone(), column)));
                 Ok((plan, scope))
             }
-            TableFactor::Derived { alias: None, .. } => {
-                Err(SqlState::SYNTAX.error("subquery in FROM must have an alias, as in FROM (SELECT …) AS q"))
-            }
             TableFactor::Derived { subquery, alias, sample: None, .. } => {
                 let relation = self.query(subquery)?;
                 named(self.finish(relation)?, alias.as_ref(), "")
@@ -190,7 +187,7 @@ impl Binder<'_> {
     }
 
     /// Also gives its `tableoid`, if it has one.
-    fn table(&mut self, written: &ObjectName) -> Result<(Relation, Option<Typed>)> {
+    pub(super) fn table(&mut self, written: &ObjectName) -> Result<(Relation, Option<Typed>)> {
         let is_file = written.0.iter().any(|part| part.as_ident().is_some_and(|it| it.quote_style == Some('\'')));
         let parts = if is_file { ObjectName(Vec::new()) } else { self.without_database(written)? };
         let name = if is_file { written.to_string() } else { name_in("public", &parts)? };

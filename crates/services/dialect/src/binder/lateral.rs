@@ -13,15 +13,15 @@ use super::names::{Scope, identifier, name_in};
 use super::sets::List;
 use super::{Binder, Relation};
 use crate::array::Items;
-use crate::error::{Result, SqlState, unsupported};
+use crate::error::{Result, unsupported};
 use crate::typed::Typed;
 use crate::types::Type;
 
 /// A function in `FROM`.
 pub(super) struct FunctionItem<'a> {
-    name: String,
-    arguments: Vec<&'a Expr>,
-    alias: Option<&'a TableAlias>,
+    pub name: String,
+    pub arguments: Vec<&'a Expr>,
+    pub alias: Option<&'a TableAlias>,
     has_ordinality: bool,
 }
 
@@ -58,7 +58,10 @@ pub(super) fn is_lateral(factor: &TableFactor) -> bool {
     };
     match factor {
         TableFactor::Derived { lateral, .. } => *lateral,
-        _ => matches!(FunctionItem::of(factor), Ok(Some(_))) && weir_parser::walk_expressions(factor, find).is_break(),
+        _ => {
+            matches!(FunctionItem::of(factor), Ok(Some(it)) if !it.gives_windows())
+                && weir_parser::walk_expressions(factor, find).is_break()
+        }
     }
 }
 
@@ -89,8 +92,8 @@ impl Binder<'_> {
             let arguments = self.within(scope.clone(), |binder| binder.expressions(item.arguments.iter().copied()))?;
             return self.function_rows(plan.clone(), &item, &arguments, is_kept);
         }
-        let TableFactor::Derived { subquery, alias: Some(alias), sample: None, .. } = factor else {
-            return Err(SqlState::SYNTAX.error("subquery in FROM must have an alias, as in FROM (SELECT …) AS q"));
+        let TableFactor::Derived { subquery, alias, sample: None, .. } = factor else {
+            return Err(unsupported(format_args!("FROM {factor}")));
         };
         let (texts, inner) = self.within(scope.clone(), |binder| binder.for_each_row(subquery, Shape::Rows))?;
         let row = self.new_column("row", &DataType::Utf8);
@@ -106,7 +109,7 @@ impl Binder<'_> {
         });
         let mut values: Vec<_> = values.collect();
         let plan = self.extend(plan, &mut values)?;
-        named(Relation { plan, names: inner.names, values }, Some(alias), "")
+        named(Relation { plan, names: inner.names, values }, alias.as_ref(), "")
     }
 
     fn function_rows(

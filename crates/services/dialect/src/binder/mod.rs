@@ -12,6 +12,7 @@ mod constant;
 mod dependent;
 mod each_row;
 mod expression;
+mod foreign;
 mod from;
 mod group;
 mod lateral;
@@ -27,6 +28,7 @@ mod sets;
 mod shared;
 mod spelling;
 mod subquery;
+mod time_windows;
 mod window;
 
 use std::cell::Cell;
@@ -42,6 +44,7 @@ use sqlparser::ast;
 
 use self::aggregate::AggregateCall;
 use self::dependent::Dependent;
+pub use self::foreign::native_type;
 use self::names::Scope;
 pub(crate) use self::names::name_in;
 pub(crate) use self::precedence::takes_too_much;
@@ -68,6 +71,8 @@ pub struct Context<'a> {
     pub views: &'a dyn Fn(&str) -> Option<Found>,
     /// Whether a subquery fails on an outer float of -0. Only such a plan can be compared with one that 0.2.0 has stored.
     pub refuses_negative_zeros: bool,
+    /// Whether it is a view of a job, which may also use other engines' types and functions.
+    pub is_job: bool,
     /// The session's time zone, unless that is `UTC`.
     pub zone: Option<&'a str>,
     /// What `now()` gives.
@@ -91,6 +96,7 @@ impl<'a> Context<'a> {
             catalog: None,
             views: &|_| None,
             refuses_negative_zeros: false,
+            is_job: false,
             zone: None,
             now: TimestampTz(0),
             facts: &[],

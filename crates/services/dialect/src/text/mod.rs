@@ -13,6 +13,7 @@ mod tests;
 
 pub use self::quote::quote_identifier;
 use self::regex::Pattern;
+pub(crate) use self::regex::extract_group;
 use self::strings::Side;
 pub(crate) use self::strings::join;
 use crate::numeric::Numeric;

@@ -130,6 +130,13 @@ impl Pattern {
     }
 }
 
+/// Flink's `regexp_extract`. Of several ways to match it takes the first, as Java does.
+pub(crate) fn extract_group(text: &str, pattern: &str, group: i32) -> Result<Option<String>> {
+    let pattern = Pattern::new(pattern, "")?;
+    pattern.check_search(text, text.len())?;
+    Ok(pattern.compiled.captures(text).and_then(|found| Some(found.get(group.try_into().ok()?)?.as_str().to_owned())))
+}
+
 fn expand(mut replacement: &str, found: &Captures, output: &mut String) -> Result<()> {
     let group = |index: u8| found.get(index.into()).map_or("", |group| group.as_str());
     while let Some((literal, rest)) = replacement.split_once('\\') {

@@ -59,6 +59,9 @@ impl Catalog {
                 let [index, constraint] = ["index", "constraint"].map(|it| number(&format!("{it} {}", relation.oid)));
                 Some(Key { name, index: index?, constraint: constraint?, columns, is_primary })
             });
+            for &column in relation.key.iter().filter(|key| key.is_primary).flat_map(|key| &key.columns) {
+                relation.columns[column].1 = false;
+            }
         }
         all.extend(self.profile.objects.temporaries.iter().filter_map(|it| {
             Some(Relation {
