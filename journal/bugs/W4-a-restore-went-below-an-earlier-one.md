@@ -19,12 +19,29 @@ A voter that finds its folder to be a copy, with a word in it, reserves a new nu
 | --- | --- |
 | Let the clock choose within a window that the record covers | Two copies that start after the window's end get the same number |
 | A field for the number in `Reincarnate` | It would have to wait for cluster version 3, and backups of 0.3.0 are restored at version 2. The stamp says the same to every release |
-| Leave every recorded incarnation a whole stride | It needs no clock at all, but hourly drills [would use up the numbers](V186-each-drill-took-a-stride.md) in three months, and then no real restore could jump |
+| Leave every recorded incarnation a whole stride | Hourly drills [would use up the numbers](V186-each-drill-took-a-stride.md). We came back to it below |
 
-**Left.** The commands still read their own clock, but it can only raise a number that they then record.
+## The room for an earlier restore
 
-- A recorded incarnation is left a million epochs, and a billion offsets in each partition, whatever the clocks say. Beyond that it is left the time between the two commands, or a stride if that is negative. So one that has used more is passed only if the later command's clock shows enough of the time that has gone by.
+That fix left a recorded incarnation a million epochs, and beyond that the time between the two commands. So a computer whose clock had stood still since shortly after the first restore, as that of a resumed image does, could still go below it.
+The clock was standing in for a fact that nobody had stored: whether the earlier restore was a drill. Now the operator states it, with `weir restore --drill`, and the record keeps it. Every other incarnation is left a whole stride, as the lost future of a backup is.
+Records of earlier releases count as no drills.
+
+| option | why not |
+| --- | --- |
+| Take a restore for a drill unless it has `--take-over` or the original's addresses | A real recovery on new addresses looks the same |
+| Take it for one if the original was backed up afterwards | The original's backup can run on for a while after its clients have left |
+| A room that shrinks as the numbers are used up | The fault returns in silence after some months of hourly drills |
+| Have the restored cluster renew its record | It may never reach the place that it was restored from |
+
+Drills that do not say so now take a stride each, so from 3 * 10^12 on, a restore must say what it is. That keeps 1,000 strides for real recoveries.
+We first put that mark at 5 * 10^12, and its test showed that a number above 4 * 10^12 was silently replaced by a low one, since no stamp can give it. Such a restore is now refused.
+The other price is that a second restore lies a stride ahead of the clock, so a third that has no record at all of it needs 12 more days to be above it. That case was never promised.
+
+**Left.**
+
+- A clock can only add room. A cluster that has used more than a stride out of the restore's sight is passed only by it, which the guarantees list.
 - On several machines each command reserves a number, and the highest that the leader hears is used. The backup's place has all of them, but each computer only its own.
 - A voter with no journal has a word without a number. If the power fails just after the jump, such a word still causes a second one.
 
-**Tests.** `simulation/tests/traps/restores.rs` has one for the clock and one for power cuts, and each catches its planted bug. The properties in `reservations.rs` now give the leader any clock, and demand the recorded number.
+**Tests.** `simulation/tests/traps/restores.rs` has one for the clock and one for power cuts, and each catches its planted bug. The properties in `reservations.rs` now give the leader any clock, and demand the recorded number. They let every incarnation but a drill use ten days' worth under clocks that stand still. `cli/tests/operate/numbers.rs` shows the room and the refusal on real processes.

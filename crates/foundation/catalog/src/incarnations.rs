@@ -21,7 +21,7 @@ pub use self::gaps::{EpochGap, FormerGaps, Gaps, Growths, ListGaps, LogGap};
 pub use self::outside::{
     IsSystemAwaited, IsSystemHeard, ListSystems, ReportSystem, SYSTEM_TIMEOUT, Standing, System, Trace,
 };
-pub use self::reservations::Reservation;
+pub use self::reservations::{Earlier, Reservation};
 use crate::extents::Ownership;
 use crate::job::{Epoch, Generation};
 use crate::jobs::JobId;

@@ -46,6 +46,8 @@ pub(crate) struct Entry {
     pub reservation: Reservation,
     /// It has jumped, and is no rehearsal: the original's clients may follow it.
     pub supersedes: bool,
+    /// See [`Heir::is_drill`](crate::Heir::is_drill).
+    pub is_drill: bool,
     /// The [mark](crate::Restore::mark) of a restore, and its first voter's slot. Both are 0 for any other command.
     /// A copy of a folder has the number that it was copied with in place of a mark.
     pub author: (u64, u64),
@@ -67,9 +69,10 @@ impl Name {
         let name = match (kind, &numbers.unwrap_or_default()[..]) {
             ("cluster", &[cluster, incarnation, place]) => Name::Label(Label { cluster, incarnation, place }),
             ("claim", &[closing, successor, part]) => Name::Claim(Claim { closing, successor, part }),
-            ("incarnation", &[number, at_ms, supersedes, mark, slot]) => Name::Entry(Entry {
+            ("incarnation" | "drill", &[number, at_ms, supersedes, mark, slot]) => Name::Entry(Entry {
                 reservation: Reservation { number, at_ms },
                 supersedes: supersedes > 0,
+                is_drill: kind == "drill",
                 author: (mark, slot),
             }),
             ("point", &[index]) => Name::Point(index),
@@ -95,8 +98,14 @@ impl fmt::Display for Name {
             Name::Claim(Claim { closing, successor, part }) => {
                 write!(out, "claim-{closing:x}-{successor:016x}-{part:x}")
             }
-            Name::Entry(Entry { reservation: Reservation { number, at_ms }, supersedes, author: (mark, slot) }) => {
-                write!(out, "incarnation-{number:x}-{at_ms:x}-{}-{mark:x}-{slot:x}", u8::from(*supersedes))
+            Name::Entry(Entry {
+                reservation: Reservation { number, at_ms },
+                supersedes,
+                is_drill,
+                author: (mark, slot),
+            }) => {
+                let kind = if *is_drill { "drill" } else { "incarnation" };
+                write!(out, "{kind}-{number:x}-{at_ms:x}-{}-{mark:x}-{slot:x}", u8::from(*supersedes))
             }
             Name::Point(index) => write!(out, "point-{index:016x}"),
             Name::Program(digest) => write!(out, "program-{digest}"),

@@ -4,7 +4,7 @@
 //! be read or written is passed over, since a recovery must not wait for it.
 
 use weir_catalog::Catalog;
-use weir_catalog::incarnations::Reservation;
+use weir_catalog::incarnations::{Earlier, Reservation};
 use weir_runtime::Host;
 use weir_runtime::faults::planted;
 
@@ -20,12 +20,9 @@ impl Register {
     ///
     /// It `supersedes` final backups if it jumps, and the original's clients may follow it.
     pub async fn reserve(&self, host: &Host, catalog: &Catalog, supersedes: bool) -> Reservation {
-        self.reserve_as((0, 0), host, catalog, None, supersedes).await
+        self.reserve_as((0, 0), host, catalog, None, supersedes, false).await
     }
 
-    /// The machines of one restore begin one incarnation, and so need no room between them.
-    ///
-    /// Nothing tells how long the incarnation that has got to `in_bucket` has run, unless it is on record.
     pub(crate) async fn reserve_as(
         &self,
         author: (u64, u64),
@@ -33,29 +30,47 @@ impl Register {
         catalog: &Catalog,
         in_bucket: Option<u64>,
         supersedes: bool,
+        is_drill: bool,
     ) -> Reservation {
+        let (reservation, others) = self.propose(author, host, catalog, in_bucket).await;
+        let outdated = Vec::from_iter(others.into_iter().filter(|it| supersedes || !it.supersedes).map(Name::Entry));
+        self.record(Entry { reservation, supersedes, is_drill, author }, &outdated).await;
+        reservation
+    }
+
+    /// What `author` would reserve, and the entries that this is above.
+    ///
+    /// The machines of one restore begin one incarnation, and so need no room between them. Nothing tells how long the
+    /// incarnation that has got to `in_bucket` has run, unless it is on record.
+    pub(crate) async fn propose(
+        &self,
+        author: (u64, u64),
+        host: &Host,
+        catalog: &Catalog,
+        in_bucket: Option<u64>,
+    ) -> (Reservation, Vec<Entry>) {
         let (fellows, others): (Vec<_>, Vec<_>) =
             self.entries().await.into_iter().partition(|it| it.is_fellow_of(author));
-        let (mut known, now_ms) = (Vec::from_iter(others.iter().map(|entry| entry.reservation)), host.wall_clock_ms());
+        let (mut known, now_ms) = (Vec::from_iter(others.iter().map(Entry::earlier)), host.wall_clock_ms());
         if let Some(number) = in_bucket {
             // A fellow has looked at the same bucket, and has then deleted the record that it went by.
             let is_on_record = known.iter().any(|other| other.accounts_for(number, now_ms))
                 || fellows.iter().any(|fellow| fellow.reservation.number > number);
-            known.push(Reservation { number, at_ms: if is_on_record { now_ms.max(0) as u64 } else { 0 } });
+            // One that is on record has its room by that record.
+            let reservation = Reservation { number, at_ms: now_ms.max(0) as u64 };
+            known.push(Earlier { reservation, is_drill: is_on_record });
         }
         let mut reservation = catalog.reserve(&known, now_ms, host.random());
         reservation.number = fellows.iter().map(|it| it.reservation.number).fold(reservation.number, u64::max);
-        let outdated = Vec::from_iter(others.into_iter().filter(|it| supersedes || !it.supersedes).map(Name::Entry));
-        self.record(Entry { reservation, supersedes, author }, &outdated).await;
-        reservation
+        (reservation, others)
     }
 
     /// Gives the number for the voter `slot`, whose folder was copied with this `word` in it.
     pub async fn renew(&self, host: &Host, word: Reservation, slot: usize) -> Reservation {
         let author = (word.number, slot as u64);
         let others = self.entries().await.into_iter().filter(|it| it.reservation != word && !it.is_fellow_of(author));
-        let reservation = word.renewed(&Vec::from_iter(others.map(|it| it.reservation)), host.wall_clock_ms());
-        self.record(Entry { reservation, supersedes: false, author }, &[]).await;
+        let reservation = word.renewed(&Vec::from_iter(others.map(|it| it.earlier())), host.wall_clock_ms());
+        self.record(Entry { reservation, supersedes: false, is_drill: false, author }, &[]).await;
         reservation
     }
 
@@ -82,6 +97,10 @@ impl Register {
 }
 
 impl Entry {
+    fn earlier(&self) -> Earlier {
+        Earlier { reservation: self.reservation, is_drill: self.is_drill }
+    }
+
     /// Whether it is of another machine in the same restore.
     fn is_fellow_of(&self, author: (u64, u64)) -> bool {
         self.author.0 == author.0 && self.author != author

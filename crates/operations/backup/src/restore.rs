@@ -38,6 +38,8 @@ pub struct Heir {
     pub replaces: bool,
     /// A final backup is taken as any other.
     pub jumps: bool,
+    /// No client will go from the new cluster to a later one, which therefore need not leave it much room.
+    pub is_drill: bool,
     /// A copy of a final backup is taken for that itself.
     pub trusts_copy: bool,
     /// The backup may lack objects that the original's bucket had lost.
@@ -160,11 +162,31 @@ impl Restore<'_> {
 
     /// Records the incarnation that [`Restore::claim`] has `given` the voter `slot`, and gives its number.
     pub async fn reserve(&self, given: Succession, slot: usize) -> Reservation {
-        let (place, mut register) = (&self.backup.place, self.heir.register.clone());
-        register.0.push(place.clone());
         let supersedes = self.heir.replaces && given == Succession::AfterLoss;
-        let seen = self.in_bucket.get();
-        register.reserve_as((self.mark(), slot as u64), &place.host, &self.catalog, seen, supersedes).await
+        let (author, host, seen) = ((self.mark(), slot as u64), &self.backup.place.host, self.in_bucket.get());
+        self.register().reserve_as(author, host, &self.catalog, seen, supersedes, self.heir.is_drill).await
+    }
+
+    /// Fails if earlier restores have left no numbers for this one. It comes after [`Restore::check_bucket`].
+    pub async fn check_numbers(&self, slot: usize) -> Result<()> {
+        let (author, host) = ((self.mark(), slot as u64), &self.backup.place.host);
+        let (next, _) = self.register().propose(author, host, &self.catalog, self.in_bucket.get()).await;
+        ensure!(
+            self.catalog.can_begin_with(next),
+            "earlier restores of this cluster have used up its offsets. Nothing was changed. If no client has read \
+             from the latest of them, delete the files `incarnation-*` and `drill-*` in the backup and under \
+             /var/tmp/weir-UID, and name an unused prefix for any bucket"
+        );
+        ensure!(
+            self.heir.is_drill || self.heir.takes_over || !next.is_in_last_reserve(),
+            "earlier restores of this cluster have used half of its offsets, and the rest are kept for real \
+             recoveries. Nothing was changed. For a drill, add --drill. If the original is gone for good, add --take-over"
+        );
+        Ok(())
+    }
+
+    fn register(&self) -> Register {
+        Register(Vec::from_iter(self.heir.register.0.iter().chain([&self.backup.place]).cloned()))
     }
 
     /// Fills the empty folders of the stores of these machines. Each piece is read once for all of them.

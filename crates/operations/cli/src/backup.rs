@@ -146,8 +146,11 @@ pub struct Restore {
     /// Let offsets and epochs jump even though the backup is final, as a rehearsal should. It then stays final
     #[arg(long)]
     jump: bool,
+    /// No client will go from this cluster to a later restore, so it uses up few offsets. This implies --jump
+    #[arg(long)]
+    drill: bool,
     /// This is a copy of a final backup, from which no cluster has gone on, and none will. Nothing jumps
-    #[arg(long, conflicts_with = "jump")]
+    #[arg(long, conflicts_with_all = ["jump", "drill"])]
     nothing_lost: bool,
     /// Restore even if the backup lacks objects that the original's bucket had lost. Fetches of their records fail
     #[arg(long)]
@@ -175,7 +178,8 @@ impl Restore {
             at_ms: self.at,
             connections,
             takes_over: self.take_over,
-            jumps: self.jump,
+            jumps: self.jump || self.drill,
+            is_drill: self.drill,
             trusts_copy: self.nothing_lost,
             accepts_lost_objects: self.without_lost_objects,
         };

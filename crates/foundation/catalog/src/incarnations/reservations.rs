@@ -10,11 +10,13 @@ use std::fmt;
 use serde::{Deserialize, Serialize};
 use weir_runtime::faults::planted;
 
-use super::{EPOCHS_PER_OBJECT, STRIDE, believed};
+use super::{EPOCHS_PER_OBJECT, LATEST_TIME_MS, STRIDE, believed};
 use crate::Catalog;
 
-/// The least and the most that an earlier reservation is left for its own use.
+/// The least that a drill is left for its own use, and the most that any earlier incarnation is.
 const ROOM: (u64, u64) = (STRIDE / 1000, STRIDE * 100);
+/// The numbers from here on are kept for restores that replace their originals.
+const LAST_RESERVE: u64 = LATEST_TIME_MS - 1000 * STRIDE;
 /// Clocks that differ by more than this cannot both be right.
 const SKEW_MS: u64 = 60_000;
 
@@ -25,6 +27,15 @@ pub struct Reservation {
     pub number: u64,
     /// When it was made, in milliseconds since 1970. It is 0 if the clock could not be right.
     pub at_ms: u64,
+}
+
+/// An incarnation that a new one must go on above.
+#[derive(Clone, Copy, Debug)]
+pub struct Earlier {
+    /// Where and when it began.
+    pub reservation: Reservation,
+    /// The operator has said that no client will go from it to a later one.
+    pub is_drill: bool,
 }
 
 impl fmt::Display for Reservation {
@@ -43,32 +54,41 @@ impl Reservation {
     /// What a copy of the folder reserves in its place, above the `known` others. The original may have used this one.
     ///
     /// It takes no more than the room that [`Catalog::reserve`] leaves this one, which may be all that a backup's place shows.
-    pub fn renewed(self, known: &[Reservation], now_ms: i64) -> Reservation {
+    pub fn renewed(self, known: &[Earlier], now_ms: i64) -> Reservation {
         let at_ms = believed(now_ms);
         let waited_ms = if self.at_ms == 0 { 0 } else { at_ms.saturating_sub(self.at_ms) };
         Reservation::above(known, self.number.saturating_add(waited_ms.clamp(1, ROOM.1)), at_ms)
     }
 
-    fn above(known: &[Reservation], least: u64, at_ms: u64) -> Reservation {
+    fn above(known: &[Earlier], least: u64, at_ms: u64) -> Reservation {
         Reservation { number: known.iter().map(|other| other.passed(at_ms)).fold(least, u64::max), at_ms }
     }
 
-    /// Whether its incarnation can be the one that has got to `number`, by the objects that it has named.
+    /// Whether so many strides have been taken that the rest must not go to drills.
+    pub fn is_in_last_reserve(self) -> bool {
+        self.number >= LAST_RESERVE
+    }
+}
+
+impl Earlier {
+    /// Whether it can be the one that has got to `number`, by the objects that it has named.
     pub fn accounts_for(self, number: u64, now_ms: i64) -> bool {
-        (self.number.saturating_sub(EPOCHS_PER_OBJECT)..self.passed(believed(now_ms))).contains(&number)
+        (self.reservation.number.saturating_sub(EPOCHS_PER_OBJECT)..self.passed(believed(now_ms))).contains(&number)
     }
 
-    /// A number above all that its incarnation can have reached. A whole `STRIDE` for each would let drills use them up.
+    /// A number above all that it can have reached. It is left a whole `STRIDE`, as the lost future of a backup is, and a
+    /// clock can only add to that. Hourly drills would use the numbers up, so a drill is left the time that has gone by.
     fn passed(self, now_ms: u64) -> u64 {
-        let is_clock_wrong = self.at_ms == 0 || now_ms + SKEW_MS < self.at_ms;
-        let room = if is_clock_wrong { STRIDE } else { now_ms.saturating_sub(self.at_ms).clamp(ROOM.0, ROOM.1) };
-        self.number.saturating_add(room)
+        let Reservation { number, at_ms } = self.reservation;
+        let is_clock_wrong = at_ms == 0 || now_ms + SKEW_MS < at_ms;
+        let least = if self.is_drill { ROOM.0 } else { STRIDE };
+        number.saturating_add(if is_clock_wrong { STRIDE } else { now_ms.saturating_sub(at_ms).clamp(least, ROOM.1) })
     }
 }
 
 impl Catalog {
     /// That of an incarnation which goes on from this catalog, and follows the `known` ones.
-    pub fn reserve(&self, known: &[Reservation], now_ms: i64, random: u64) -> Reservation {
+    pub fn reserve(&self, known: &[Earlier], now_ms: i64, random: u64) -> Reservation {
         let least = self.next_number(now_ms, random).max(self.least_by_stamp() + random % STRIDE);
         Reservation::above(known, least, believed(now_ms))
     }
@@ -84,6 +104,11 @@ impl Catalog {
             return now_ms;
         }
         stamp_ms
+    }
+
+    /// Whether a stamp can give this number. If not, the incarnation would begin with a lower one.
+    pub fn can_begin_with(&self, reserved: Reservation) -> bool {
+        reserved.number.saturating_sub(self.incarnations.lead()) < LATEST_TIME_MS
     }
 
     /// A lower number would need a stamp that is not believed.
@@ -116,7 +141,8 @@ mod tests {
             let clocks = [time_ms, 0, TODAY_MS, time_ms - 30 * DAY_MS as i64, time_ms + 30 * DAY_MS as i64, i64::MAX];
             let now_ms = if has_right_clocks { time_ms } else { clocks[below(6) as usize] };
             let reservation = catalog.reserve(&record, now_ms, below(u64::MAX));
-            record.extend(has_record.then_some(reservation));
+            let is_drill = has_record && below(2) == 0;
+            record.extend(has_record.then_some(Earlier { reservation, is_drill }));
 
             let waits_ms = if has_right_clocks { [0, 20 * DAY_MS as i64][below(2) as usize] } else { 0 };
             let succession = if below(4) == 0 { Succession::NothingLost } else { Succession::AfterLoss };
@@ -135,8 +161,8 @@ mod tests {
             assert!(succession == Succession::NothingLost || catalog.next_epoch(crate::jobs::JobId::FIRST).0 == number);
 
             let lives_ms = 1 + [below(5000), below(10 * DAY_MS)][below(2) as usize];
-            // A clock that stands still cannot show how long another branch has run.
-            let uses = if has_record && !has_right_clocks { lives_ms.min(ROOM.0) } else { lives_ms };
+            // A clock that stands still cannot show how long a drill has run.
+            let uses = if is_drill && !has_right_clocks { lives_ms.min(ROOM.0) } else { lives_ms };
             time_ms += waits_ms + lives_ms as i64;
             copies.push((catalog, number + uses - 1));
         }

@@ -312,7 +312,7 @@ fn drills_that_take_over_one_prefix_go_on_above_each_other_and_use_up_no_stride(
     site.weir("backup --dir original --to backup");
     site.destroy("original");
     let offsets = [(); 3].map(|()| {
-        site.weir("restore --dir drill --from backup --machines 1 --take-over");
+        site.weir("restore --dir drill --from backup --machines 1 --take-over --drill");
         site.bill("drill");
         let offset = site.ask("drill", "SELECT max(next_offset) FROM log_gaps").unwrap().parse::<u64>().unwrap();
         site.destroy("drill");
@@ -320,4 +320,28 @@ fn drills_that_take_over_one_prefix_go_on_above_each_other_and_use_up_no_stride(
     });
     let is_apart = |pair: &[u64]| (pair[0] + 1_000_000_000..pair[0] + 1_000_000_000_000).contains(&pair[1]);
     assert!(offsets.windows(2).all(is_apart), "{offsets:?}");
+}
+
+/// The second command's clock shows only seconds, however many numbers the first cluster has used.
+#[test]
+fn a_restore_leaves_an_earlier_one_a_trillion_offsets_and_keeps_the_last_numbers_from_drills() {
+    let site = Site::new();
+    site.weir(&format!("up --dir live {PILOT}"));
+    site.weir("backup --dir live --to backup");
+    site.destroy("live");
+    let restore = |options: &str| {
+        site.weir(&format!("restore --dir new --from backup {options}"));
+        let offset = site.ask("new", "SELECT max(next_offset) FROM log_gaps").unwrap().parse::<u64>().unwrap();
+        site.destroy("new");
+        offset
+    };
+    let (first, second) = (restore(""), restore(""));
+    assert!(second >= first + 1_000_000_000_000, "{first}, and then {second}");
+
+    let record = |number: u64| fs::write(site.path(&format!("backup/incarnation-{number:x}-0-0-0-0")), "").unwrap();
+    record(3_000_000_000_000);
+    fail(&site.0, "restore --dir new --from backup", "For a drill, add --drill");
+    assert!(restore("--drill") > 3_000_000_000_000_000);
+    record(4_000_000_000_000);
+    fail(&site.0, "restore --dir new --from backup --take-over", "have used up its offsets");
 }

@@ -31,6 +31,8 @@ pub struct RestoreOptions {
     pub takes_over: bool,
     /// Offsets and epochs jump even if the backup is a final one.
     pub jumps: bool,
+    /// See [`Heir::is_drill`].
+    pub is_drill: bool,
     /// Nobody has gone on from the final backup that this is a copy of, and nobody will.
     pub trusts_copy: bool,
     /// The backup may lack objects that the original's bucket had lost.
@@ -40,14 +42,15 @@ pub struct RestoreOptions {
 impl RestoreOptions {
     /// `is_deleted` says whether this computer has shown that the original is.
     pub(crate) fn heir(&self, backup: &Backup, attempt: u64, is_deleted: bool) -> Heir {
-        let RestoreOptions { takes_over, jumps, trusts_copy, accepts_lost_objects, .. } = *self;
+        let RestoreOptions { takes_over, jumps, is_drill, trusts_copy, accepts_lost_objects, .. } = *self;
         let register = computer::register(backup.host(), backup.cluster().realm().mark());
         // The original's clients are still waiting for the restore that this only rehearses.
-        let is_rehearsal = jumps && backup.summary().is_final || backup.is_copy_of_final() && !trusts_copy;
+        let is_rehearsal = is_drill || jumps && backup.summary().is_final || backup.is_copy_of_final() && !trusts_copy;
         Heir {
             takes_over,
             replaces: takes_over || is_deleted && !is_rehearsal,
             jumps,
+            is_drill,
             trusts_copy,
             accepts_lost_objects,
             attempt,
@@ -175,6 +178,9 @@ impl<'a> Filling<'a> {
             keeps_machines,
         };
         filling.allow(filling.restore.foresee(&filling.slots()).await?).await?;
+        if let Some(&slot) = filling.slots().first() {
+            filling.restore.check_numbers(slot).await?;
+        }
         Ok(filling)
     }
 
