@@ -26,6 +26,7 @@ ones to quote.
 | [large-catalog](large-catalog.md) | snapshots in pieces, and scans in batches, for 1.6 million extents |
 | [paged-views](paged-views.md) | readers get what changed, in pages, and the leader never walks the ledger's runs |
 | [jobs-by-id](jobs-by-id.md) | the catalog keeps each job under an id, in the format of 0.3.0 |
+| [rights-by-name](rights-by-name.md) | rights by topic and table: one check, which also keeps the record |
 | [moving-votes](moving-votes.md) | a voter's slot passes to another machine with its journal |
 | [adding-columns](adding-columns.md) | files say how many columns they have |
 | [nightly-checks](nightly-checks.md) | how `weir verify` carries on, and how billing keeps its terms |

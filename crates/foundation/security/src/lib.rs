@@ -4,7 +4,9 @@ mod authority;
 mod rights;
 pub mod scram;
 mod users;
+mod visitor;
 
 pub use authority::Authority;
-pub use rights::{Right, Rights};
+pub use rights::{Grant, Right, Rights};
 pub use users::{Caller, Login, USERS_FILE, Users, UsersFile, new_password};
+pub use visitor::Visitor;

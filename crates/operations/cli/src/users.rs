@@ -5,7 +5,7 @@ use std::path::PathBuf;
 use anyhow::{Context, Result, ensure};
 use clap::{Args, Subcommand};
 use weir_cluster::Config;
-use weir_security::{Right, USERS_FILE, UsersFile, new_password};
+use weir_security::{Grant, USERS_FILE, UsersFile, new_password};
 
 use crate::credentials::Place;
 use crate::output::say;
@@ -31,9 +31,10 @@ pub struct Add {
     place: Place,
     /// The user's name
     name: String,
-    /// Any of produce, read and administer. None implies another
+    /// Any of produce, read and administer. None implies another. Limit the first two to topics and tables with
+    /// 'produce:readings,read:bills,read:feeder_*'
     #[arg(long, required = true, value_delimiter = ',', value_name = "RIGHT,...")]
-    rights: Vec<Right>,
+    rights: Vec<Grant>,
     /// Take the password from this file, rather than make one up
     #[arg(long, value_name = "FILE")]
     password_file: Option<PathBuf>,
@@ -57,7 +58,7 @@ impl Command {
 
 impl Add {
     fn run(self) -> Result<()> {
-        let (name, rights) = (&self.name, self.rights.iter().copied().collect());
+        let (name, rights) = (&self.name, self.rights.iter().cloned().collect());
         let password = match &self.password_file {
             Some(path) => weir_runtime::text::read_password(path)?,
             None => new_password(),

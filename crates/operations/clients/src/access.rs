@@ -57,14 +57,30 @@ impl Target {
 impl Access {
     /// Opens one connection to the ledger's `node`. It has no time limit, and closes when it is dropped.
     pub async fn connect_to_ledger(&self, node: &Address) -> Result<LedgerConnection> {
+        let login = match self {
+            Access::Password { user, password_file, .. } => {
+                Some((user.clone(), weir_runtime::text::read_password(password_file)?))
+            }
+            _ => None,
+        };
+        self.connect_to_ledger_as(login, node).await
+    }
+
+    /// With a `login`, which is a name and a password, it shows no certificate, and so has only that user's rights.
+    pub async fn connect_to_ledger_as(
+        &self,
+        login: Option<(String, String)>,
+        node: &Address,
+    ) -> Result<LedgerConnection> {
         let mut settings = tokio_postgres::Config::new();
         settings.host(&node.host).port(node.port).user("weir").dbname("weir");
-        let Some(files) = self.tls() else {
+        let Some(mut files) = self.tls() else {
             let (client, connection) = settings.connect(NoTls).await?;
             return Ok(LedgerConnection { client, task: tokio::spawn(connection).abort_handle() });
         };
-        if let Access::Password { user, password_file, .. } = self {
-            settings.user(user).password(weir_runtime::text::read_password(password_file)?);
+        if let Some((user, password)) = login {
+            settings.user(user).password(password);
+            files = TlsFiles { ca_file: files.ca_file, ..TlsFiles::default() };
         }
         let tls = MakeRustlsConnect::new(Tls::load(&files)?.config());
         let (client, connection) = settings.ssl_mode(SslMode::Require).connect(tls).await?;

@@ -27,7 +27,9 @@ pub struct Route {
 pub enum Access {
     /// Anybody who reaches the port.
     Public,
-    /// Users with the right to read, and on an open cluster anybody.
+    /// Users with the right to read anything, and on an open cluster anybody. The route shows nothing but what they may read.
+    ReadSome,
+    /// Users with the right to read everything, and on an open cluster anybody.
     Read,
     /// Users with the right to administer, and on an open cluster whoever knows its `id`. Each use is logged.
     Administer,
@@ -50,6 +52,16 @@ impl Routes {
     /// A `POST` for readers, which changes nothing.
     pub fn query<T: 'static>(self, path: &'static str, handler: impl Handler<T, Bridge>) -> Routes {
         self.with(Route { method: Method::POST, path, access: Access::Read }, post(handler))
+    }
+
+    /// A `GET` of a file that says nothing of the cluster.
+    pub fn page<T: 'static>(self, path: &'static str, handler: impl Handler<T, Bridge>) -> Routes {
+        self.with(Route { method: Method::GET, path, access: Access::ReadSome }, get(handler))
+    }
+
+    /// A `POST` that changes nothing, and is answered with the user's own rights.
+    pub fn query_as_user<T: 'static>(self, path: &'static str, handler: impl Handler<T, Bridge>) -> Routes {
+        self.with(Route { method: Method::POST, path, access: Access::ReadSome }, post(handler))
     }
 
     /// A `POST` for administrators.

@@ -10,7 +10,7 @@ use std::{convert::Infallible, rc::Rc, sync::Arc, time::Duration};
 use anyhow::{Context, Result};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use weir_runtime::{Connection, Listener, Standing};
-use weir_security::{Caller, Login, USERS_FILE, Users};
+use weir_security::{Caller, Login, USERS_FILE, Users, Visitor};
 
 use crate::whereabouts::Whereabouts;
 use crate::{
@@ -25,6 +25,7 @@ const LARGEST_LOGIN_FRAME: usize = 4 << 10;
 /// A client that has been let in.
 pub(crate) struct Guest {
     pub caller: Caller,
+    pub visitor: Visitor,
     pub allowance: Rc<Allowance>,
     pub memory: Memory,
     pub doubt: RefCell<Doubt>,
@@ -41,6 +42,7 @@ pub(crate) struct Guest {
 impl Guest {
     fn new(caller: Caller, allowance: Rc<Allowance>, seat: OwnedSemaphorePermit, link: &Connection) -> Guest {
         Guest {
+            visitor: Visitor::arrive(caller.clone(), link.receiver.peer()),
             caller,
             memory: allowance.memory.join(),
             allowance,

@@ -26,10 +26,10 @@ pub(crate) struct Answer {
 pub(crate) struct Cache(HashMap<Request, (Version, Answer)>);
 
 impl Cache {
-    pub fn get(&self, version: Version, request: &Request) -> Option<Answer> {
+    pub fn get(&self, version: &Version, request: &Request) -> Option<Answer> {
         Self::may_keep(request)
             .then(|| self.0.get(request))?
-            .filter(|(cached, _)| *cached == version)
+            .filter(|(cached, _)| cached == version)
             .map(|(_, answer)| answer.clone())
     }
 

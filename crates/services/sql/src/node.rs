@@ -34,7 +34,7 @@ impl Node {
     /// Starts to answer `request` from `view`.
     pub async fn open(&self, request: Request, view: View, quota: Rc<Quota>) -> Result<Cursor> {
         let (cache, version) = (self.cache.clone(), view.version());
-        if let Some(answer) = cache.borrow().get(version, &request) {
+        if let Some(answer) = cache.borrow().get(&version, &request) {
             return Ok(Cursor::over(answer));
         }
         let key = Cache::may_keep(&request).then(|| request.clone());

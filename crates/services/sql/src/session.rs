@@ -9,6 +9,7 @@ use std::time::SystemTime;
 
 use pgwire::messages::response::TransactionStatus;
 use weir_ledger::Snapshot;
+use weir_security::Visitor;
 
 use crate::error::{Result, SqlError, SqlState};
 use crate::objects::Objects;
@@ -114,27 +115,27 @@ impl Session {
     }
 
     /// What the next query must read. After `BEGIN`, the first one picks the epoch and the topics' bounds for all.
-    pub async fn view(&mut self, source: &Source) -> Result<View> {
+    pub async fn view(&mut self, source: &Source, visitor: Rc<Visitor>) -> Result<View> {
         if let Some(Block { held: held @ None, .. }) = &mut self.block {
             let epoch = self.scope.current.epoch();
             // In this order, the topics have all that the epoch covers.
             let snapshot = Rc::new(source.snapshot(epoch.clone()).await?);
             *held = Some(Held { snapshot, log: Rc::new(source.log_snapshot().await?), epoch });
         }
-        let view = self.preview(source).await?;
+        let view = self.preview(source, visitor).await?;
         self.now = Some(view.now);
         Ok(view)
     }
 
     /// What a query would read now. Views are made only here, so each agrees with the settings that `SHOW` gives.
-    pub async fn preview(&self, source: &Source) -> Result<View> {
+    pub async fn preview(&self, source: &Source, visitor: Rc<Visitor>) -> Result<View> {
         let settings = &self.scope.current;
         let (snapshot, log) = match self.held() {
             Some(held) if held.epoch == settings.epoch() => (held.snapshot.clone(), Some(held.log.clone())),
             Some(_) => return Err(epoch_is_held()),
             None => (Rc::new(source.snapshot(settings.epoch()).await?), None),
         };
-        source.view(snapshot, log, settings.skips_expired(), self.now.unwrap_or_else(SystemTime::now)).await
+        source.view(visitor, snapshot, log, settings.skips_expired(), self.now.unwrap_or_else(SystemTime::now)).await
     }
 
     pub fn holds_epoch(&self) -> bool {

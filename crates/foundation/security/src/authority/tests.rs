@@ -27,7 +27,7 @@ fn a_machine_gets_the_users_and_nothing_that_signs_or_logs_in() {
     }
     let users = Users::open(folder.join(USERS_FILE));
     let login = users.check_password(Authority::READER, fs::read_to_string(password_file).unwrap().trim()).unwrap();
-    assert_eq!(users.rights(&login).unwrap().iter().collect::<Vec<_>>(), [Right::Read]);
+    assert_eq!(users.rights(&login), Some(Rights::from_iter([Right::Read])));
     assert!(Authority::create(&authority.root).is_err(), "an authority must never be overwritten");
 }
 

@@ -83,8 +83,8 @@ impl UsersFile {
     }
 
     /// Each user's name and rights.
-    pub fn users(&self) -> impl Iterator<Item = (&str, Rights)> {
-        self.users.iter().map(|(name, user)| (name.as_str(), user.rights))
+    pub fn users(&self) -> impl Iterator<Item = (&str, &Rights)> {
+        self.users.iter().map(|(name, user)| (name.as_str(), &user.rights))
     }
 
     /// The error gives a line's number and not its text, which may be secret.
@@ -106,7 +106,7 @@ impl UsersFile {
     }
 
     pub(super) fn rights(&self, name: &str, credential: &Credential) -> Option<Rights> {
-        self.users.get(name).filter(|user| user.verifier == *credential).map(|user| user.rights)
+        self.users.get(name).filter(|user| user.verifier == *credential).map(|user| user.rights.clone())
     }
 
     fn replace(&self, path: &Path, folder: &Path) -> Result<()> {

@@ -131,11 +131,13 @@ impl Caller {
         }
     }
 
-    /// How many users have `right`, if the caller is a user. The trusted share nothing with those.
+    /// How many users have `right` for anything, if the caller is a user. The trusted share nothing with those.
     pub fn peers_with(&self, right: Right) -> u32 {
         match self {
             Caller::Trusted => 1,
-            Caller::User(users, _) => users.file(STALENESS).users().filter(|(_, it)| it.allow(right)).count() as u32,
+            Caller::User(users, _) => {
+                users.file(STALENESS).users().filter(|(_, it)| it.allow_some(right)).count() as u32
+            }
         }
     }
 }

@@ -31,7 +31,7 @@ fn scram(users: &Users, name: &str, password: &str) -> Result<Login, Refusal> {
 fn only_the_right_password_logs_in() {
     let (_folder, path, users) = with_ann();
     for login in [users.check_password("ann", PASSWORD).unwrap(), scram(&users, "ann", PASSWORD).unwrap()] {
-        assert_eq!(Vec::from(users.rights(&login).unwrap()), [Right::Read]);
+        assert_eq!(users.rights(&login), Some(Rights::from_iter([Right::Read])));
     }
     for (name, password) in [("ann", "wrong"), ("ann", ""), ("bob", PASSWORD), ("", "")] {
         assert!(users.check_password(name, password).is_none());

@@ -32,7 +32,7 @@ const FILES: &[(&str, &str)] = files![
 pub(super) fn routes(routes: Routes) -> Routes {
     let front = ("/", include_str!("../../page/index.html"));
     FILES.iter().copied().chain([front]).fold(routes, |routes, (path, content)| {
-        routes.read(path, async move || ([(CONTENT_TYPE, content_type(path))], content))
+        routes.page(path, async move || ([(CONTENT_TYPE, content_type(path))], content))
     })
 }
 

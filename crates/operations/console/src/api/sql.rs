@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use anyhow::{Context, anyhow};
 use axum::extract::State;
+use axum::http::HeaderMap;
 use axum::{Extension, Json};
 use futures::TryStreamExt;
 use serde::{Deserialize, Serialize};
@@ -14,7 +15,7 @@ use weir_clients::{Access, LedgerConnection};
 use weir_cluster::Role;
 use weir_runtime::Address;
 
-use crate::guard::{Turn, User};
+use crate::guard::{Turn, User, claim};
 use crate::{Body, Bridge, Failure, Reply, Routes};
 
 const MOST_ROWS: usize = 1000;
@@ -24,7 +25,7 @@ const CONNECT_PATIENCE: Duration = Duration::from_secs(2);
 const MOST_NODES_TRIED: usize = 4;
 
 pub(super) fn routes(routes: Routes) -> Routes {
-    routes.query("/api/sql", run)
+    routes.query_as_user("/api/sql", run)
 }
 
 #[derive(Deserialize)]
@@ -44,8 +45,11 @@ struct Answer {
 async fn run(
     State(bridge): State<Bridge>,
     Extension(user): Extension<User>,
+    headers: HeaderMap,
     Body(question): Body<Question>,
 ) -> Reply<Answer> {
+    // The ledger judges a user's rights, so the query runs under that login. Only the trusted have none.
+    let login = claim(&headers).filter(|(name, _)| *name == user.0);
     let _turn = Turn::take(user)?;
     let (access, nodes) = bridge
         .ask(async |site| {
@@ -56,17 +60,21 @@ async fn run(
         })
         .await?;
     let nodes = nodes.context("this job writes to PostgreSQL and not to Weir's ledger: ask that server")?;
-    let client = connect(&access, &nodes).await?;
+    let client = connect(&access, login, &nodes).await?;
     // The ledger's own limit frees the ledger, but a statement can change it. So there is one here too.
     let answer = timeout(LONGEST_QUERY + Duration::from_secs(1), query(&client, &question.sql)).await;
     let answer = answer.map_err(|_| anyhow!("the query took more than {LONGEST_QUERY:?}: use psql for it"))?;
     Ok(Json(answer.map_err(explain)?))
 }
 
-async fn connect(access: &Access, nodes: &[Address]) -> Result<LedgerConnection, Failure> {
+async fn connect(
+    access: &Access,
+    login: Option<(String, String)>,
+    nodes: &[Address],
+) -> Result<LedgerConnection, Failure> {
     let mut last = anyhow!("the cluster has none");
     for node in nodes.iter().take(MOST_NODES_TRIED) {
-        match timeout(CONNECT_PATIENCE, access.connect_to_ledger(node)).await {
+        match timeout(CONNECT_PATIENCE, access.connect_to_ledger_as(login.clone(), node)).await {
             Ok(Ok(client)) => return Ok(client),
             Ok(Err(error)) => last = error.context(node.to_string()),
             Err(_) => last = anyhow!("{node} is silent"),

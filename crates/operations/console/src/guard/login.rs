@@ -11,7 +11,7 @@ use tokio::sync::Mutex;
 use tokio::time::{Instant, sleep_until};
 use weir_security::{Login, Right, Users};
 
-use crate::Failure;
+use crate::{Access, Failure};
 
 /// This is what makes a browser ask for a password.
 const CHALLENGE: &str = r#"Basic realm="Weir", charset="UTF-8""#;
@@ -33,15 +33,21 @@ impl Logins {
         Logins { users, queues: std::array::from_fn(|_| Mutex::new(Instant::now())), hasher: RandomState::new() }
     }
 
-    /// The name of the user, who has `right`.
-    pub async fn authorize(&self, headers: &HeaderMap, from: IpAddr, right: Right) -> Result<String, Failure> {
+    /// The name of the user, who has this `access`.
+    pub async fn authorize(&self, headers: &HeaderMap, from: IpAddr, access: Access) -> Result<String, Failure> {
         let refuse = |message| Failure::unproved(CHALLENGE, message);
         let claim = claim(headers).ok_or_else(|| refuse("this cluster is secured: log in with a user and password"))?;
         let login = self.check(from, claim).await.ok_or_else(|| refuse("the user or the password is wrong"))?;
         let user = login.name();
-        if !self.users.rights(&login).is_some_and(|rights| rights.allow(right)) {
+        let right = if access == Access::Administer { Right::Administer } else { Right::Read };
+        let rights = self.users.rights(&login).unwrap_or_default();
+        if !(rights.allow(right) || access == Access::ReadSome && rights.allow_some(right)) {
             tracing::warn!(user, %from, %right, "a user lacks the right for a request");
-            return Err(Failure::new(StatusCode::FORBIDDEN, format!("the user `{user}` lacks the right to {right}")));
+            let rest = if rights.allow_some(right) { " everything, and so can only run queries here" } else { "" };
+            return Err(Failure::new(
+                StatusCode::FORBIDDEN,
+                format!("the user `{user}` lacks the right to {right}{rest}"),
+            ));
         }
         Ok(user.to_owned())
     }
@@ -59,7 +65,8 @@ impl Logins {
     }
 }
 
-fn claim(headers: &HeaderMap) -> Option<(String, String)> {
+/// The name and password that a request brings.
+pub(crate) fn claim(headers: &HeaderMap) -> Option<(String, String)> {
     let (scheme, encoded) = headers.get(header::AUTHORIZATION)?.to_str().ok()?.split_once(' ')?;
     let decoded = String::from_utf8(BASE64_STANDARD.decode(encoded.trim()).ok()?).ok()?;
     let (user, password) = decoded.split_once(':').filter(|_| scheme.eq_ignore_ascii_case("basic"))?;

@@ -17,11 +17,12 @@ use axum::response::{IntoResponse, Response};
 use tokio::sync::Semaphore;
 use weir_cluster::DEPLOYMENT_HEADER;
 use weir_runtime::{Deployment, Standing};
-use weir_security::{Right, Users};
+use weir_security::Users;
 
 use crate::connections::{Rank, Ticket};
 use crate::{Access, Failure};
 use login::Logins;
+pub(crate) use login::claim;
 pub(crate) use turn::Turn;
 use unread::Unread;
 
@@ -52,7 +53,7 @@ pub(crate) struct Peer {
 
 /// Who sent a request that was admitted. All who have not logged in by name are one or two users.
 #[derive(Clone, PartialEq, Eq)]
-pub(crate) struct User(String);
+pub(crate) struct User(pub String);
 
 /// What one route admits requests by.
 #[derive(Clone)]
@@ -77,10 +78,10 @@ impl Guard {
         match (&self.logins, access) {
             (Some(_), _) if is_trusted => Ok(("(a certificate)".into(), Rank::Administrator)),
             (None, _) if is_trusted => Ok(("(the cluster's secret)".into(), Rank::Administrator)),
-            (_, Access::Public) | (None, Access::Read) => Ok(("(anybody)".into(), Rank::Stranger)),
-            (Some(logins), Access::Read) => Ok((logins.authorize(headers, from, Right::Read).await?, Rank::Reader)),
-            (Some(logins), Access::Administer) => {
-                Ok((logins.authorize(headers, from, Right::Administer).await?, Rank::Administrator))
+            (_, Access::Public) | (None, Access::Read | Access::ReadSome) => Ok(("(anybody)".into(), Rank::Stranger)),
+            (Some(logins), _) => {
+                let rank = if access == Access::Administer { Rank::Administrator } else { Rank::Reader };
+                Ok((logins.authorize(headers, from, access).await?, rank))
             }
             (None, Access::Administer) => {
                 let advice = "only somebody who can read this cluster's cluster.toml may change it, with a `weir` \

@@ -17,7 +17,7 @@ use weir_health::timeouts::BEAT;
 use weir_kafka::{Batch, BatchBuilder, Compression, ErrorCode, HINDERED_TAG, MOST_FOOTPRINT, ORIGIN_TAG};
 use weir_runtime::faults::{planted, reached};
 
-use super::text;
+use super::{rights, text};
 use crate::allowance::{Allowance, LOOKUP_WORK};
 use crate::{
     broker::Broker,
@@ -57,9 +57,10 @@ pub(super) async fn fetch(
     version: i16,
 ) -> Result<FetchResponse> {
     name_topics(broker, &mut request).await?;
-    let literacy = Literacy::of(&request);
+    let (withheld, literacy) = (rights::withhold_records(guest, &mut request), Literacy::of(&request));
     let mut response = fetch_as_stored(broker, guest, reach, request).await?;
     restore(broker, guest, literacy, &mut response).await?;
+    response.responses.extend(withheld);
     if literacy != Literacy::Kafka && broker.hinders_producers() {
         response.unknown_tagged_fields.insert(HINDERED_TAG, Default::default());
     }

@@ -6,8 +6,9 @@ use kafka_protocol::messages::{ListOffsetsRequest, ListOffsetsResponse};
 use weir_catalog::log::{PartitionId, Want};
 use weir_kafka::{Batch, BatchError, ErrorCode, ORIGIN_TAG, Progress};
 use weir_runtime::faults::planted;
+use weir_security::Right;
 
-use super::code_of;
+use super::{code_of, rights};
 use crate::{broker::Broker, door::Guest, expansion::Expansion, history};
 
 const LATEST: i64 = -1;
@@ -29,9 +30,10 @@ pub(super) async fn list(
     let (mut topics, mut named) = (Vec::new(), BTreeSet::new());
     let knows_origins = request.unknown_tagged_fields.contains_key(&ORIGIN_TAG);
     for topic in request.topics {
-        let mut answers = Vec::new();
+        let (permission, mut answers) =
+            (rights::admit(guest, Right::Read, &topic.name).map_err(|it| it.code), Vec::new());
         for asked in topic.partitions {
-            let found = broker.view.borrow().find(&topic.name, asked.partition_index);
+            let found = permission.and_then(|()| broker.view.borrow().find(&topic.name, asked.partition_index));
             let outcome = match found {
                 Ok(partition) if named.insert(partition) => {
                     look_up(broker, guest, partition, asked.timestamp, knows_origins).await

@@ -172,18 +172,22 @@ impl Asked<'_> {
             self.broker.finish_taking_over(group).await?;
         }
         let rights = rights_of(self.guest)?;
-        let mut refusal = request.refusal(rights);
+        let mut refusal = request.refusal(&rights);
         if let (None, Some(group)) = (&refusal, request.group())
             && groups::is_anothers(self.broker, self.guest, group).await?
         {
-            refusal = request.refusal(Rights::from(Vec::new()));
+            refusal = request.refusal(&Rights::default());
         }
         let response = match refusal {
-            Some(refusal) => refusal,
+            Some(refusal) => {
+                let key = ApiKey::try_from(R::KEY).expect("it is served");
+                self.guest.visitor.note_refusal(&format!("{key:?}"));
+                refusal
+            }
             None => work(request).await?,
         };
         // A fetch may have waited for records that were written after its user was removed.
-        rights::confirm(self.guest, rights)?;
+        rights::confirm(self.guest, &rights)?;
         self.call.encode(&response)
     }
 }

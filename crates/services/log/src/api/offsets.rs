@@ -125,7 +125,7 @@ async fn try_commit(
     if bytes > ORDINARY_COMMIT_BYTES && group != JOB_HOLD {
         guest.allowance.throttle(Work::Offsets, COMMIT_WORK * (bytes - ORDINARY_COMMIT_BYTES)).await;
     }
-    rights::confirm(guest, rights)?;
+    rights::confirm(guest, &rights)?;
     let outcome = match check_committer(broker, request) {
         Ok((sender, sent_after)) => {
             let mut origin = line.origin(guest, sender);
@@ -326,7 +326,7 @@ pub(super) async fn delete_groups(
     let (mut results, mut has_deleted) = (Vec::new(), false);
     let rights = rights::rights_of(guest)?;
     for group in request.groups_names {
-        rights::confirm(guest, rights)?;
+        rights::confirm(guest, &rights)?;
         let code = if let Err(code) = check_may_delete(broker, &group) {
             code.code()
         } else {

@@ -13,10 +13,10 @@ use tokio::sync::oneshot;
 use weir_catalog::log::{NewProducer, PartitionId, ProducerId, StreamId};
 use weir_kafka::{Batch, BatchError, ErrorCode, Validation};
 use weir_runtime::{Moment, faults::reached, version::ClusterVersion};
-use weir_security::Rights;
+use weir_security::{Right, Rights};
 
 use super::whole_requests::{self, Settled};
-use super::{Answer, Call, Failure, carryover, new_epochs, relayed, rights, rights::check_producer, rules::Inspector};
+use super::{Answer, Call, Failure, carryover, new_epochs, relayed, rights, rules::Inspector};
 use crate::sequencer::{Claim, Fate};
 use crate::{broker::Broker, door::Guest, doubt, expansion::Expansion, memory::Held, pace::Pace, staging::ValidBatch};
 use crate::{cores, cores::Checked, relay, relay::Route, repeats::Resent, staging::Haste, view::Reach};
@@ -51,7 +51,7 @@ pub(super) async fn begin<'a>(
         (None, Reach::Led) => Route::AfterMove,
         (None, Reach::All) => Route::Always,
     };
-    let (mut valid, mut checks) = check_all(broker, guest, rights, &request, route, frame_bytes, timeout / 2).await;
+    let (mut valid, mut checks) = check_all(broker, guest, &rights, &request, route, frame_bytes, timeout / 2).await;
     let (is_relayed, mut duplicates) = (route.relayed_for().is_some(), None);
     if !is_relayed && valid.batches.iter().any(new_epochs::begins_epoch) {
         let refusing = new_epochs::refuse_duplicates(broker, guest, &mut valid.batches, &mut checks, timeout / 2);
@@ -69,7 +69,7 @@ pub(super) async fn begin<'a>(
         whole_requests::mark_withheld(&mut streams, &checks, &fates);
         (valid, foreseen) = (ValidBatches::default(), Some(fates));
     }
-    rights::confirm(guest, rights)?;
+    rights::confirm(guest, &rights)?;
     let checked_at = host.now();
     let wanted =
         if request.acks == 0 { Haste::OnBeat } else { pace.borrow_mut().on_request(broker, checked_at, frame_bytes) };
@@ -192,17 +192,17 @@ fn refuse_while_stuck() -> Failure {
 async fn check_all<'a>(
     broker: &Broker,
     guest: &'a Guest,
-    rights: Rights,
+    rights: &Rights,
     request: &ProduceRequest,
     route: Route,
     frame_bytes: usize,
     patience: Duration,
 ) -> (ValidBatches<'a>, Vec<Check>) {
     let mut inspector = Inspector::new(broker, guest);
-    let mut admission = admit(broker, rights, request, route).await;
+    let mut admission = admit(broker, request, route).await;
     let entries = || request.topic_data.iter().flat_map(|topic| &topic.partition_data);
     let (began, is_large, mut checked) = (broker.host.now(), frame_bytes >= broker.settings.parallel_bytes, Vec::new());
-    if is_large && admission.is_ok() {
+    if is_large && admission.is_ok() && rights.allow_some(Right::Produce) {
         let with_limit = |batch: Batch| (batch.clone(), largest_record(broker, &batch));
         checked = Box::pin(cores::check(broker, entries().map(|data| only_batch(data).ok().map(with_limit)))).await;
     }
@@ -212,9 +212,11 @@ async fn check_all<'a>(
     let mut valid = ValidBatches { batches: Vec::with_capacity(count), ..ValidBatches::default() };
     let mut checks = Vec::with_capacity(count);
     for topic in &request.topic_data {
+        let permission = rights::admit(guest, Right::Produce, &topic.name);
         for data in &topic.partition_data {
             let checked = checked.next().flatten();
             let check = async {
+                permission.clone()?;
                 admission.clone()?;
                 let partition = find_writable(broker, &topic.name, data.index, route)?;
                 guest.allowance.charge(data.records.as_ref().map_or(0, Bytes::len));
@@ -249,8 +251,7 @@ fn find_writable(broker: &Broker, topic: &str, number: i32, route: Route) -> Res
 }
 
 /// Says why the broker cannot take the request, if it cannot.
-async fn admit(broker: &Broker, rights: Rights, request: &ProduceRequest, route: Route) -> Result<(), Failure> {
-    check_producer(rights)?;
+async fn admit(broker: &Broker, request: &ProduceRequest, route: Route) -> Result<(), Failure> {
     if !(-1..=1).contains(&request.acks) {
         return Err(ErrorCode::InvalidRequiredAcks.into());
     }

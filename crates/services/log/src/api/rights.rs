@@ -1,13 +1,14 @@
 //! The right that each request needs, and what it is told without it.
 //!
 //! A request can be served only if it is [`Guarded`], so none is open by oversight. Produce, which is not served in
-//! turn, checks for itself.
+//! turn, checks for itself. Whatever gives or takes a topic's records also needs [`admit`] for that topic.
 
 use anyhow::{Context, Result, ensure};
 use kafka_protocol::messages::create_partitions_response::CreatePartitionsTopicResult;
 use kafka_protocol::messages::create_topics_response::CreatableTopicResult;
 use kafka_protocol::messages::delete_groups_response::DeletableGroupResult;
-use kafka_protocol::messages::fetch_response::PartitionData;
+use kafka_protocol::messages::fetch_request::FetchTopic;
+use kafka_protocol::messages::fetch_response::{FetchableTopicResponse, PartitionData};
 use kafka_protocol::messages::list_offsets_response::{ListOffsetsPartitionResponse, ListOffsetsTopicResponse};
 use kafka_protocol::messages::offset_commit_response::{OffsetCommitResponsePartition, OffsetCommitResponseTopic};
 use kafka_protocol::messages::offset_fetch_response::{OffsetFetchResponsePartition, OffsetFetchResponseTopic};
@@ -23,7 +24,7 @@ use crate::door::Guest;
 /// A request that says who may make it.
 pub(super) trait Guarded: Request {
     /// The answer for one who has only `rights`, or `None` if those are enough.
-    fn refusal(&self, rights: Rights) -> Option<Self::Response>;
+    fn refusal(&self, rights: &Rights) -> Option<Self::Response>;
 
     /// The group whose members it acts on. Another user's request is refused as if that user had no rights.
     fn group(&self) -> Option<&str> {
@@ -37,23 +38,36 @@ pub(super) fn rights_of(guest: &Guest) -> Result<Rights> {
 }
 
 /// For after a wait: fails unless `guest` still has just the `rights` that its request was let in with.
-pub(super) fn confirm(guest: &Guest, rights: Rights) -> Result<()> {
-    ensure!(rights_of(guest)? == rights, "the user's rights have changed");
+pub(super) fn confirm(guest: &Guest, rights: &Rights) -> Result<()> {
+    ensure!(rights_of(guest)? == *rights, "the user's rights have changed");
     Ok(())
 }
 
-pub(super) fn check_producer(rights: Rights) -> Result<(), Failure> {
-    let refusal = || Failure::new(ErrorCode::TopicAuthorizationFailed, lacks(Right::Produce));
-    rights.allow(Right::Produce).then_some(()).ok_or_else(refusal)
+/// Lets `guest` use `right` on `topic`.
+pub(super) fn admit(guest: &Guest, right: Right, topic: &str) -> Result<(), Failure> {
+    guest.visitor.admit(right, topic).map_err(|reason| Failure::new(ErrorCode::TopicAuthorizationFailed, reason))
+}
+
+/// Takes the topics that `guest` may not read out of a fetch, and gives their answers.
+pub(super) fn withhold_records(guest: &Guest, request: &mut FetchRequest) -> Vec<FetchableTopicResponse> {
+    // A topic that is asked for by an unknown id has no name, and gets an error for that.
+    let is_refused = |it: &mut FetchTopic| !it.topic.is_empty() && admit(guest, Right::Read, &it.topic).is_err();
+    request.topics.extract_if(.., is_refused).map(|topic| refuse_records(&topic)).collect()
+}
+
+fn refuse_records(topic: &FetchTopic) -> FetchableTopicResponse {
+    let answer = |number| PartitionData::default().with_partition_index(number).with_error_code(for_topic());
+    let answers = topic.partitions.iter().map(|asked| answer(asked.partition).with_high_watermark(-1));
+    super::fetch::answer_about(topic).with_partitions(answers.collect())
 }
 
 /// Moving a hold forward loses records that the job has not read, and making one fills the disks.
-fn may_change(group: &str, rights: Rights) -> bool {
-    rights.allow(Right::Administer) || rights.allow(Right::Read) && !group.starts_with(HOLD_PREFIX)
+fn may_change(group: &str, rights: &Rights) -> bool {
+    rights.allow(Right::Administer) || rights.allow_some(Right::Read) && !group.starts_with(HOLD_PREFIX)
 }
 
-fn may_look(rights: Rights) -> bool {
-    rights.allow(Right::Read) || rights.allow(Right::Administer)
+fn may_look(rights: &Rights) -> bool {
+    rights.allow_some(Right::Read) || rights.allow(Right::Administer)
 }
 
 fn lacks(right: Right) -> String {
@@ -72,7 +86,7 @@ fn for_group() -> i16 {
 macro_rules! open_to_all_users {
     ($($request:ty),*) => {$(
         impl Guarded for $request {
-            fn refusal(&self, _: Rights) -> Option<Self::Response> {
+            fn refusal(&self, _: &Rights) -> Option<Self::Response> {
                 None
             }
         }
@@ -90,7 +104,7 @@ open_to_all_users!(
 macro_rules! for_members {
     ($($request:ty),*) => {$(
         impl Guarded for $request {
-            fn refusal(&self, rights: Rights) -> Option<Self::Response> {
+            fn refusal(&self, rights: &Rights) -> Option<Self::Response> {
                 (!may_change(&self.group_id, rights)).then(|| Self::Response::default().with_error_code(for_group()))
             }
 
@@ -104,36 +118,32 @@ macro_rules! for_members {
 for_members!(JoinGroupRequest, SyncGroupRequest, HeartbeatRequest, LeaveGroupRequest, OffsetDeleteRequest);
 
 impl Guarded for InitProducerIdRequest {
-    fn refusal(&self, rights: Rights) -> Option<InitProducerIdResponse> {
+    fn refusal(&self, rights: &Rights) -> Option<InitProducerIdResponse> {
         let code = ErrorCode::ClusterAuthorizationFailed.code();
-        (!rights.allow(Right::Produce)).then(|| InitProducerIdResponse::default().with_error_code(code))
+        (!rights.allow_some(Right::Produce)).then(|| InitProducerIdResponse::default().with_error_code(code))
     }
 }
 
 impl Guarded for FetchRequest {
-    fn refusal(&self, rights: Rights) -> Option<FetchResponse> {
-        let topics = self.topics.iter().map(|topic| {
-            let answer = |number| PartitionData::default().with_partition_index(number).with_error_code(for_topic());
-            let answers = topic.partitions.iter().map(|asked| answer(asked.partition).with_high_watermark(-1));
-            super::fetch::answer_about(topic).with_partitions(answers.collect())
-        });
-        (!rights.allow(Right::Read)).then(|| FetchResponse::default().with_responses(topics.collect()))
+    fn refusal(&self, rights: &Rights) -> Option<FetchResponse> {
+        let topics = self.topics.iter().map(refuse_records);
+        (!rights.allow_some(Right::Read)).then(|| FetchResponse::default().with_responses(topics.collect()))
     }
 }
 
 impl Guarded for ListOffsetsRequest {
-    fn refusal(&self, rights: Rights) -> Option<ListOffsetsResponse> {
+    fn refusal(&self, rights: &Rights) -> Option<ListOffsetsResponse> {
         let topics = self.topics.iter().map(|topic| {
             let answer = ListOffsetsPartitionResponse::default().with_error_code(for_topic());
             let answers = topic.partitions.iter().map(|it| answer.clone().with_partition_index(it.partition_index));
             ListOffsetsTopicResponse::default().with_name(topic.name.clone()).with_partitions(answers.collect())
         });
-        (!rights.allow(Right::Read)).then(|| ListOffsetsResponse::default().with_topics(topics.collect()))
+        (!rights.allow_some(Right::Read)).then(|| ListOffsetsResponse::default().with_topics(topics.collect()))
     }
 }
 
 impl Guarded for OffsetCommitRequest {
-    fn refusal(&self, rights: Rights) -> Option<OffsetCommitResponse> {
+    fn refusal(&self, rights: &Rights) -> Option<OffsetCommitResponse> {
         let topics = self.topics.iter().map(|topic| {
             let answer = OffsetCommitResponsePartition::default().with_error_code(for_group());
             let answers = topic.partitions.iter().map(|it| answer.clone().with_partition_index(it.partition_index));
@@ -148,7 +158,7 @@ impl Guarded for OffsetCommitRequest {
 }
 
 impl Guarded for OffsetFetchRequest {
-    fn refusal(&self, rights: Rights) -> Option<OffsetFetchResponse> {
+    fn refusal(&self, rights: &Rights) -> Option<OffsetFetchResponse> {
         // Version 1 has no error for the whole request.
         let topics = self.topics.iter().flatten().map(|topic| {
             let answer = OffsetFetchResponsePartition::default().with_committed_offset(-1).with_error_code(for_group());
@@ -162,7 +172,7 @@ impl Guarded for OffsetFetchRequest {
 
 /// If any of the groups is refused, none is deleted.
 impl Guarded for DeleteGroupsRequest {
-    fn refusal(&self, rights: Rights) -> Option<DeleteGroupsResponse> {
+    fn refusal(&self, rights: &Rights) -> Option<DeleteGroupsResponse> {
         let result = DeletableGroupResult::default().with_error_code(for_group());
         let results = self.groups_names.iter().map(|group| result.clone().with_group_id(group.clone()));
         let is_allowed = self.groups_names.iter().all(|group| may_change(group, rights));
@@ -171,7 +181,7 @@ impl Guarded for DeleteGroupsRequest {
 }
 
 impl Guarded for CreateTopicsRequest {
-    fn refusal(&self, rights: Rights) -> Option<CreateTopicsResponse> {
+    fn refusal(&self, rights: &Rights) -> Option<CreateTopicsResponse> {
         let message = Some(text(lacks(Right::Administer)));
         let result = CreatableTopicResult::default().with_error_code(for_topic()).with_error_message(message);
         let results = self.topics.iter().map(|topic| result.clone().with_name(topic.name.clone()));
@@ -180,7 +190,7 @@ impl Guarded for CreateTopicsRequest {
 }
 
 impl Guarded for CreatePartitionsRequest {
-    fn refusal(&self, rights: Rights) -> Option<CreatePartitionsResponse> {
+    fn refusal(&self, rights: &Rights) -> Option<CreatePartitionsResponse> {
         let message = Some(text(lacks(Right::Administer)));
         let result = CreatePartitionsTopicResult::default().with_error_code(for_topic()).with_error_message(message);
         let results = self.topics.iter().map(|topic| result.clone().with_name(topic.name.clone()));
@@ -189,7 +199,7 @@ impl Guarded for CreatePartitionsRequest {
 }
 
 impl Guarded for DeleteTopicsRequest {
-    fn refusal(&self, rights: Rights) -> Option<DeleteTopicsResponse> {
+    fn refusal(&self, rights: &Rights) -> Option<DeleteTopicsResponse> {
         let result = delete_topics_response::DeletableTopicResult::default().with_error_code(for_topic());
         let result = result.with_error_message(Some(text(lacks(Right::Administer))));
         let results =
@@ -199,7 +209,7 @@ impl Guarded for DeleteTopicsRequest {
 }
 
 impl Guarded for DeleteRecordsRequest {
-    fn refusal(&self, rights: Rights) -> Option<DeleteRecordsResponse> {
+    fn refusal(&self, rights: &Rights) -> Option<DeleteRecordsResponse> {
         use delete_records_response::{DeleteRecordsPartitionResult, DeleteRecordsTopicResult};
         let topics = self.topics.iter().map(|topic| {
             let answer = DeleteRecordsPartitionResult::default().with_error_code(for_topic()).with_low_watermark(-1);
@@ -213,7 +223,7 @@ impl Guarded for DeleteRecordsRequest {
 macro_rules! for_changes_of_settings {
     ($($request:ty => $module:ident),*) => {$(
         impl Guarded for $request {
-            fn refusal(&self, rights: Rights) -> Option<Self::Response> {
+            fn refusal(&self, rights: &Rights) -> Option<Self::Response> {
                 let result = $module::AlterConfigsResourceResponse::default().with_error_code(for_topic());
                 let result = result.with_error_message(Some(text(lacks(Right::Administer))));
                 let results = self.resources.iter().map(|it| {
@@ -231,13 +241,13 @@ for_changes_of_settings!(
 );
 
 impl Guarded for ListGroupsRequest {
-    fn refusal(&self, rights: Rights) -> Option<ListGroupsResponse> {
+    fn refusal(&self, rights: &Rights) -> Option<ListGroupsResponse> {
         (!may_look(rights)).then(|| ListGroupsResponse::default().with_error_code(for_group()))
     }
 }
 
 impl Guarded for DescribeGroupsRequest {
-    fn refusal(&self, rights: Rights) -> Option<DescribeGroupsResponse> {
+    fn refusal(&self, rights: &Rights) -> Option<DescribeGroupsResponse> {
         let result = describe_groups_response::DescribedGroup::default().with_error_code(for_group());
         let results = self.groups.iter().map(|group| result.clone().with_group_id(group.clone()));
         (!may_look(rights)).then(|| DescribeGroupsResponse::default().with_groups(results.collect()))
@@ -245,7 +255,7 @@ impl Guarded for DescribeGroupsRequest {
 }
 
 impl Guarded for DescribeLogDirsRequest {
-    fn refusal(&self, rights: Rights) -> Option<DescribeLogDirsResponse> {
+    fn refusal(&self, rights: &Rights) -> Option<DescribeLogDirsResponse> {
         let code = ErrorCode::ClusterAuthorizationFailed.code();
         (!may_look(rights)).then(|| DescribeLogDirsResponse::default().with_error_code(code))
     }

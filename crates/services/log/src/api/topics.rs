@@ -43,7 +43,7 @@ pub(super) async fn describe(
     let only_leader = guest.habits.needs_one_leader(version).then_some(only_leader(&request));
     let near = guest.whereabouts.broker(&view.layout);
     let shown = only_leader.or(near.map(|it| BrokerId(it.id.0)));
-    let (mut names, mut unknown_ids) = (BTreeSet::new(), BTreeSet::new());
+    let (mut names, mut unknown_ids, rights) = (BTreeSet::new(), BTreeSet::new(), guest.visitor.rights());
     match request.topics.filter(|topics| version > 0 || !topics.is_empty()) {
         Some(topics) => {
             for topic in topics {
@@ -54,7 +54,7 @@ pub(super) async fn describe(
                 };
             }
         }
-        None => names.extend(view.layout.topics.keys().map(|name| TopicName(text(name)))),
+        None => names.extend(view.layout.topics.keys().filter(|it| rights.concern(it)).map(|it| TopicName(text(it)))),
     }
     let unknown = unknown_ids.into_iter().map(|id| {
         // A name may be null only from this version on.
@@ -72,11 +72,19 @@ pub(super) async fn describe(
         let address = guest.whereabouts.address_of(up, &view.layout);
         described.with_host(text(&address.host)).with_port(address.port.into())
     });
+    let describe = |name: TopicName| {
+        if rights.concern(&name) {
+            return describe_topic(&view, name, shown);
+        }
+        guest.visitor.note_refusal(&format!("Metadata of {}", name.as_str()));
+        let refusal = MetadataResponseTopic::default().with_error_code(ErrorCode::TopicAuthorizationFailed.code());
+        refusal.with_topic_id(view.topic_id(&name)).with_name(Some(name))
+    };
     Ok(response
         .with_cluster_id(Some(text(broker.meta.cluster().log_id())))
         .with_controller_id(BrokerId(view.layout.serving().next().map_or(-1, |first| first.id.0)))
         .with_brokers(brokers.collect())
-        .with_topics(names.into_iter().map(|name| describe_topic(&view, name, shown)).chain(unknown).collect()))
+        .with_topics(names.into_iter().map(describe).chain(unknown).collect()))
 }
 
 /// The id under which the first broker that serves, or one in the client's zone, passes for the leader of all partitions.

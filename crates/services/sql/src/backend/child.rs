@@ -40,10 +40,16 @@ pub fn run_backend(limits: Limits) -> io::Result<()> {
     });
     let engine = Engine::within(limits);
     for (work, contents) in starts {
-        let (now, keys, streams) = (contents.now, contents.keys(), contents.streams());
+        let (now, keys, streams, forbidden) = (contents.now, contents.keys(), contents.streams(), contents.forbidden());
         let ledger = Arc::new(LedgerTables::new(contents, node.clone()));
-        let tables =
-            Tables { now, keys, streams, schema: ledger.clone(), size: Box::new(move |name| ledger.size(name)) };
+        let tables = Tables {
+            now,
+            keys,
+            streams,
+            forbidden,
+            schema: ledger.clone(),
+            size: Box::new(move |name| ledger.size(name)),
+        };
         let outcome = block_on(perform(&engine, work, tables, &node)).map_err(explain_long_texts);
         let is_idle = soon(|| engine.is_idle() && lock(&node.errands).awaited.is_empty());
         let panic = FIRST_PANIC.get();
@@ -118,7 +124,9 @@ impl Node {
             let mut body = vec![0; u32::from_be_bytes(length) as usize];
             socket.read_exact(&mut body)?;
             match message::decode(&body)? {
-                Order::Start(work, contents) => starts.send((work, contents)).map_err(|_| io::ErrorKind::BrokenPipe)?,
+                Order::Start(work, contents) => {
+                    starts.send((*work, contents)).map_err(|_| io::ErrorKind::BrokenPipe)?
+                }
                 Order::Reply(id, reply) => {
                     let waiter = lock(&self.errands).awaited.remove(&id).ok_or(io::ErrorKind::InvalidData)?;
                     // A query with a LIMIT stops listening early.

@@ -11,7 +11,7 @@ use crate::source::{Contents, Errand, Fetched};
 #[derive(Serialize, Deserialize)]
 pub(super) enum Order {
     /// Only once the last work has ended.
-    Start(Work, Contents),
+    Start(Box<Work>, Contents),
     Reply(ErrandId, Result<Fetched>),
 }
 

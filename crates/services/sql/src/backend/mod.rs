@@ -118,7 +118,7 @@ impl Query<'_> {
         turn: &mut QueryTurn<'_>,
     ) -> Result<End, Failure> {
         let (reader, mut writer) = socket.split();
-        let start = message::encode(&Order::Start(work, self.view.contents()));
+        let start = message::encode(&Order::Start(Box::new(work), self.view.contents()));
         writer.write_all(&start).await?;
         drop(start);
         let (sender, errands) = mpsc::channel(ERRANDS_AT_ONCE);

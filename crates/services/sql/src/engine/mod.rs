@@ -43,6 +43,8 @@ pub(crate) struct Tables {
     pub keys: HashMap<String, (Vec<usize>, bool)>,
     /// The names of those whose rows expire. The catalog lists these as views, so that no dump takes a part of their rows.
     pub streams: HashSet<String>,
+    /// The names of those that the user may not read.
+    pub forbidden: HashSet<String>,
     pub size: Size,
     /// The time at which they are read.
     pub now: SystemTime,

@@ -6,7 +6,7 @@ use std::rc::Rc;
 
 use futures::FutureExt;
 use tokio::sync::Notify;
-use weir_security::Caller;
+use weir_security::{Caller, Visitor};
 
 use crate::quota::Quota;
 
@@ -28,6 +28,7 @@ struct Entry {
 pub(super) struct Client {
     pub id: i32,
     pub caller: Caller,
+    pub visitor: Rc<Visitor>,
     pub user: Option<String>,
     pub quota: Rc<Quota>,
     signal: Rc<Notify>,
@@ -36,7 +37,14 @@ pub(super) struct Client {
 
 impl Clients {
     /// Returns `None` if there are `limit` clients already, and `guaranteed` of them are the same user's.
-    pub fn admit(self: &Rc<Self>, caller: Caller, secret: i32, limit: usize, guaranteed: usize) -> Option<Client> {
+    pub fn admit(
+        self: &Rc<Self>,
+        caller: Caller,
+        visitor: Rc<Visitor>,
+        secret: i32,
+        limit: usize,
+        guaranteed: usize,
+    ) -> Option<Client> {
         let user = match &caller {
             Caller::Trusted => None,
             Caller::User(_, login) => Some(login.name().to_owned()),
@@ -51,7 +59,7 @@ impl Clients {
         self.last_id.set(id);
         let signal = Rc::new(Notify::new());
         by_id.insert(id, Entry { secret, signal: signal.clone(), quota: quota.clone() });
-        Some(Client { id, caller, user, quota, signal, all: self.clone() })
+        Some(Client { id, caller, visitor, user, quota, signal, all: self.clone() })
     }
 
     pub fn cancel(&self, id: i32, secret: i32) {

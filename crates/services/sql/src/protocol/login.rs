@@ -28,7 +28,7 @@ pub(super) async fn log_in(wire: &mut Wire, users: &Users, user: &str) -> io::Re
 /// Whether `caller` may still use the ledger.
 pub(super) fn check_rights(caller: &Caller) -> Result<()> {
     match caller.rights() {
-        Some(rights) if rights.allow(Right::Read) => Ok(()),
+        Some(rights) if rights.allow_some(Right::Read) => Ok(()),
         Some(_) => Err(SqlState::NOT_ALLOWED.error("this user lacks the right to read; see `weir user list`")),
         None => Err(SqlState::UNKNOWN_USER.error("this user was removed, or has a new password; log in again")),
     }

@@ -67,7 +67,7 @@ async fn receive(socket: TcpStream, peer: SocketAddr, node: Rc<Node>, door: Rc<D
     if let Err(error) = watch_peer(&socket, Stall::IsAllowed) {
         return note(error);
     }
-    let greeting = door.greet(Wire::new(socket, node.settings.hold_limit), node.host.random() as i32);
+    let greeting = door.greet(Wire::new(socket, node.settings.hold_limit), peer.ip(), node.host.random() as i32);
     match tokio::time::timeout(STARTUP_LIMIT, greeting).await.unwrap_or_else(|late| Err(late.into())) {
         Ok(Some((wire, client, variables))) => {
             let connection = Connection::new(wire, node.clone(), client, variables);

@@ -2,13 +2,14 @@
 
 use std::collections::BTreeMap;
 use std::io;
+use std::net::IpAddr;
 use std::rc::Rc;
 
 use pgwire::messages::ProtocolVersion;
 use pgwire::messages::response::{ReadyForQuery, SslResponse, TransactionStatus};
 use pgwire::messages::startup::{Authentication, BackendKeyData, NegotiateProtocolVersion, ParameterStatus, SecretKey};
 use weir_runtime::{Credentials, Standing};
-use weir_security::{Caller, USERS_FILE, Users};
+use weir_security::{Caller, USERS_FILE, Users, Visitor};
 
 use super::cancel::{Client, Clients};
 use super::login::{check_rights, log_in};
@@ -36,7 +37,12 @@ impl Door {
     }
 
     /// Lets a client in. Returns `None` if it only came to cancel another's query, which needs no more than the secret.
-    pub async fn greet(&self, mut wire: Wire, secret: i32) -> io::Result<Option<(Wire, Client, Variables)>> {
+    pub async fn greet(
+        &self,
+        mut wire: Wire,
+        from: IpAddr,
+        secret: i32,
+    ) -> io::Result<Option<(Wire, Client, Variables)>> {
         // Known once there is TLS.
         let mut standing = None;
         let startup = loop {
@@ -56,7 +62,7 @@ impl Door {
             wire.flush().await?;
         };
         let caller = self.identify(&mut wire, &startup, standing).await?;
-        match caller.and_then(|caller| self.admit(&mut wire, &startup, caller, secret)) {
+        match caller.and_then(|caller| self.admit(&mut wire, &startup, caller, from, secret)) {
             Ok((client, variables)) => wire.flush().await.map(|()| Some((wire, client, variables))),
             Err(refusal) => Err(wire.close(refusal).await),
         }
@@ -84,13 +90,21 @@ impl Door {
         })
     }
 
-    fn admit(&self, wire: &mut Wire, startup: &Startup, caller: Caller, secret: i32) -> Result<(Client, Variables)> {
-        check_rights(&caller)?;
+    fn admit(
+        &self,
+        wire: &mut Wire,
+        startup: &Startup,
+        caller: Caller,
+        from: IpAddr,
+        secret: i32,
+    ) -> Result<(Client, Variables)> {
+        let visitor = Rc::new(Visitor::arrive(caller.clone(), Some(from)));
+        check_rights(&caller).inspect_err(|_| visitor.note_refusal("the ledger"))?;
         if startup.parameters.get("database").is_some_and(|database| database != DATABASE) {
             return Err(SqlState::UNKNOWN_DATABASE.error(format!("the ledger's only database is \"{DATABASE}\"")));
         }
         let variables = initial_variables(&startup.parameters)?;
-        let client = self.clients.admit(caller, secret, self.limit, GUARANTEED_PLACES.min(self.limit));
+        let client = self.clients.admit(caller, visitor, secret, self.limit, GUARANTEED_PLACES.min(self.limit));
         let client =
             client.ok_or_else(|| SqlState::TOO_MANY_CONNECTIONS.error("too many clients; try another node"))?;
 

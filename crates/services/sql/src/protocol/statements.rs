@@ -46,7 +46,7 @@ impl Connection {
     }
 
     pub async fn describe_query(&mut self, text: &Arc<str>, types: Vec<u32>) -> Result<Description, Failure> {
-        let view = self.link.wait(self.session.preview(&self.node.source)).await?;
+        let view = self.link.wait(self.session.preview(&self.node.source, self.link.client.visitor.clone())).await?;
         let request = self.request(text, Request { types, ..Request::default() });
         self.link.wait(self.node.describe(request, view, self.quota.clone())).await
     }
@@ -85,7 +85,7 @@ impl Connection {
     }
 
     pub async fn query(&mut self, text: &Arc<str>, request: Request) -> Result<Cursor, Failure> {
-        let view = self.link.wait(self.session.view(&self.node.source)).await?;
+        let view = self.link.wait(self.session.view(&self.node.source, self.link.client.visitor.clone())).await?;
         let request = self.request(text, request);
         self.link.wait(self.node.open(request, view, self.quota.clone())).await
     }

@@ -9,6 +9,7 @@ mod filters;
 mod log;
 mod patience;
 mod resolved;
+mod rights;
 mod rows;
 pub(crate) mod shown;
 mod table;
@@ -28,6 +29,7 @@ use weir_catalog::ledger::Bounds;
 use weir_ledger::{Epoch, Piece, ReadError, Reader, Relation, Scan, Snapshot};
 use weir_meta::Meta;
 use weir_runtime::{Host, Moment};
+use weir_security::{Rights, Visitor};
 
 pub(crate) use self::conditions::mark_hidden_bounds;
 pub(crate) use self::log::LogSnapshot;
@@ -64,6 +66,7 @@ pub(crate) enum EpochChoice {
 /// What one statement reads: all tables at one epoch, by the settings of that moment.
 pub(crate) struct View {
     host: Host,
+    visitor: Rc<Visitor>,
     pub snapshot: Rc<Snapshot>,
     views: StoredViews,
     log: Log,
@@ -74,8 +77,9 @@ pub(crate) struct View {
 }
 
 /// Views of equal versions give equal answers.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Debug, PartialEq, Eq)]
 pub(crate) struct Version {
+    rights: Rights,
     catalog: u64,
     topics: usize,
     epoch: Epoch,
@@ -106,6 +110,7 @@ impl Source {
 
     pub async fn view(
         &self,
+        visitor: Rc<Visitor>,
         snapshot: Rc<Snapshot>,
         log: Option<Rc<LogSnapshot>>,
         skips_expired: SkipsExpired,
@@ -115,7 +120,7 @@ impl Source {
         let (opened, patience) = (self.host.now(), RefCell::new(Patience::new()));
         let (log, skips_expired) =
             (Log::new(&self.host, &self.meta, log, skips_expired.records), skips_expired.changes);
-        Ok(View { host: self.host.clone(), snapshot, views, log, skips_expired, now, opened, patience })
+        Ok(View { host: self.host.clone(), visitor, snapshot, views, log, skips_expired, now, opened, patience })
     }
 
     async fn stored_views(&self, snapshot: &Snapshot) -> Result<StoredViews> {
@@ -134,6 +139,7 @@ impl Source {
 impl View {
     pub fn version(&self) -> Version {
         Version {
+            rights: self.visitor.rights(),
             catalog: self.snapshot.version(),
             topics: self.snapshot.topics_version(),
             epoch: self.snapshot.epoch(),
@@ -150,6 +156,7 @@ impl View {
     pub fn contents(&self) -> Contents {
         let relations = self.snapshot.relations().clone();
         Contents {
+            rights: self.visitor.rights(),
             relations,
             views: self.views.clone(),
             topics: self.snapshot.topics().clone(),
@@ -186,6 +193,7 @@ impl View {
     }
 
     async fn run(&self, errand: Errand) -> Result<Fetched> {
+        self.admit_errand(&errand)?;
         let outcome = match errand {
             Errand::Locate(topic, since) => {
                 return self.log.locate(&self.snapshot, &topic, since).await.map(Fetched::Stretches);
@@ -222,6 +230,7 @@ impl View {
 /// What a query must know of a [`View`] to be planned.
 #[derive(Debug, Serialize, Deserialize)]
 pub(crate) struct Contents {
+    rights: Rights,
     relations: Arc<[Relation]>,
     views: StoredViews,
     topics: Arc<[String]>,

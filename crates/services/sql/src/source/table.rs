@@ -214,7 +214,14 @@ impl TableProvider for Table {
         conditions: &[Expr],
         _: Option<usize>,
     ) -> Result<Arc<dyn ExecutionPlan>> {
-        self.problem.clone().map_or(Ok(()), Err)?;
+        if let Some(problem) = &self.problem {
+            // It may quote a value, so the node first says whether the user may read the view.
+            let refusal = self.loan.count(Scan::of(&self.relation.name)).await.err();
+            return Err(refusal
+                .filter(|it| it.state == SqlState::NOT_ALLOWED)
+                .unwrap_or_else(|| problem.clone())
+                .into());
+        }
         self.check_continuity(conditions, session)?;
         let shown = self.shown.as_ref().map(|shown| shown.project(projection)).transpose()?;
         let scan = self.narrowest_scan(shown.as_ref().map(Shown::cells).as_ref().or(projection), conditions, session);

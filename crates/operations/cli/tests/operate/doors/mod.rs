@@ -5,6 +5,7 @@ mod kafka_limits;
 mod outside_clients;
 mod own_clients;
 mod postgres;
+mod rights;
 mod wire;
 
 use std::path::PathBuf;

@@ -54,7 +54,7 @@ fn java_produces_consumes_and_queries_with_the_right_passwords() {
 }
 
 /// What the command printed, or else what it complained of.
-fn run<'a>(cluster: &Secured, command: impl IntoIterator<Item = &'a str>) -> Result<String, String> {
+pub fn run<'a>(cluster: &Secured, command: impl IntoIterator<Item = &'a str>) -> Result<String, String> {
     let output = Command::new("timeout").arg("200").args(command).current_dir(cluster.0.dir()).output().unwrap();
     let text = |bytes| String::from_utf8(bytes).unwrap();
     if output.status.success() { Ok(text(output.stdout)) } else { Err(text(output.stderr)) }

@@ -41,7 +41,7 @@ fn request_with(files: Option<TlsFiles>, machine: &Machine, method: Method, path
 pub struct Answer {
     pub status: u16,
     headers: HeaderMap,
-    body: String,
+    pub body: String,
 }
 
 pub fn send(request: RequestBuilder) -> Answer {

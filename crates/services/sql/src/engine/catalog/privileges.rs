@@ -1,4 +1,4 @@
-//! `has_table_privilege` and its like. Whoever may ask may read everything, and nobody may write.
+//! `has_table_privilege` and its like. Nobody may write.
 
 use std::sync::Arc;
 
@@ -6,6 +6,7 @@ use weir_dialect::{CatalogFunction, Reg, Stability, Type, quote_identifier};
 
 use super::Catalog;
 use super::names::missing;
+use super::relations::Relation;
 use crate::error::{Result, SqlState};
 use crate::variables::DATABASE;
 
@@ -53,7 +54,9 @@ pub(super) fn find(catalog: &Arc<Catalog>, name: &str, arguments: &[Option<Type>
         if has_column && !catalog.has_column(oid, texts[object + 1], is_number[object + 1])? {
             return Ok(None);
         }
-        let is_granted = has_any(texts[texts.len() - 1], granted, denied)?;
+        let is_forbidden = |it: &Relation| it.oid == oid && catalog.tables.forbidden.contains(&it.ledger_name());
+        let is_granted = has_any(texts[texts.len() - 1], granted, denied)?
+            && !(kind == Some(Reg::Class) && catalog.relations().iter().any(is_forbidden));
         Ok(Some((is_granted && user.is_some() && (kind != Some(Reg::Role) || user == found)).to_string()))
     };
     let (result, stability) = (Type::Boolean.into(), Stability::Repeatable);

@@ -1,0 +1,60 @@
+//! Which tables and topics a user may read.
+//!
+//! The node asks whenever a query wants a relation's rows, so no plan gets round it. Names, columns and sizes are not secret.
+
+use std::collections::{HashMap, HashSet};
+
+use weir_catalog::ledger::{EPOCH_OFFSETS, EPOCHS, LOG_GAPS};
+use weir_security::{Right, Rights};
+
+use super::{Contents, Errand, StoredViews, View, table};
+use crate::error::{Result, SqlState};
+
+/// Every reader needs these to follow a table, and they hold nobody's data.
+const BOOKKEEPING: [&str; 3] = [EPOCHS, EPOCH_OFFSETS, LOG_GAPS];
+
+/// The name that a right must cover for the relation that is `stored` under this one, if it needs any.
+fn subject<'a>(stored: &'a str, views: &'a StoredViews, rights: &Rights) -> Option<&'a str> {
+    // No table's own name ends like this.
+    let table = stored.strip_suffix("_changes").unwrap_or(stored);
+    // Views with equal queries may share a table.
+    let views = views.iter().flat_map(|directory| &directory.views).filter(|view| view.table == table);
+    let view = views.max_by_key(|view| rights.allow_on(Right::Read, &view.name));
+    (!BOOKKEEPING.contains(&table)).then(|| view.map_or(table, |view| &view.name))
+}
+
+impl View {
+    /// Fails unless the user may read the relation that is `stored` under this name.
+    pub fn admit(&self, stored: &str) -> Result<()> {
+        subject(stored, &self.views, &self.visitor.rights()).map_or(Ok(()), |name| self.admit_to(name))
+    }
+
+    pub(super) fn admit_errand(&self, errand: &Errand) -> Result<()> {
+        match errand {
+            Errand::Count(scan) | Errand::Plan(scan) => self.admit(&scan.relation),
+            Errand::Locate(topic, _) => self.admit_to(topic),
+            // The last two go on from what one of the others has given.
+            Errand::Measure(_) | Errand::Read(_) | Errand::Fetch(_) => Ok(()),
+        }
+    }
+
+    fn admit_to(&self, name: &str) -> Result<()> {
+        self.visitor.admit(Right::Read, name).map_err(|reason| SqlState::NOT_ALLOWED.error(reason))
+    }
+}
+
+impl Contents {
+    /// The names of the tables that the user may not read.
+    pub fn forbidden(&self) -> HashSet<String> {
+        if self.rights.allow(Right::Read) {
+            return HashSet::new();
+        }
+        let lacks = |name: &str| !self.rights.allow_on(Right::Read, name);
+        let tables = self.tables().map(|it| (it.name.clone(), it.name.clone()));
+        let mut tables = HashMap::<_, _>::from_iter(tables);
+        tables.extend(self.views("").map(|view| (view.name, view.stored.name)));
+        tables.retain(|_, stored| subject(stored, &self.views, &self.rights).is_some_and(lacks));
+        let topics = self.topics.iter().filter(|topic| lacks(topic)).map(|topic| table::name_of_topic(topic));
+        tables.into_keys().chain(topics).collect()
+    }
+}
