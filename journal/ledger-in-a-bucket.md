@@ -28,6 +28,7 @@ Three runs at the same moment, with a million meters and ten look-ups a second, 
 | The bucket's name leads a merging node to another server | a ledger node of another machine reads the end of each object, and the catalog installs no merge without that | `merger-checks-itself`, `merge-is-not-read-back` |
 | The settings name another bucket in the middle of a merge | new settings void what was read back | `merge-ignores-settings` |
 | A copy of the bucket lacks the ledger | `weir set s3` looks for every object. Meanwhile the catalog takes no new one, and rows go to the stores | `ledger-objects-are-not-listed` |
+| The bucket cuts an object at the end of a block, so that every checksum still holds | the command that names an object stores its length, which a backup, the scrub and `weir set s3` demand. It costs no further command, and covers the job's state too | `backup-takes-cut-objects` |
 | An image of all disks, or its original, sweeps what the other needs | an object stays for a day of running time after it has died | `ledger-objects-get-no-grace` |
 | The cache's disk rots, or loses power | every block is checked as it is read, and a bad one is a miss | `cache-skips-checksum` |
 | The cache takes the stores' room | it leaves a quarter of the disk free, and looks each second | `cache-keeps-its-room` |
@@ -82,6 +83,6 @@ Giving one zone a copy of every file would make all reads local, but would put a
 
 ## What is left
 
-- The catalog does not know how long the ledger's objects are. So `weir set s3`, a backup and the scrub miss one that was cut at the end of a block. A query finds it.
+- An object of state that was named below cluster version 3 has no length in the catalog. Only its checkpoint says how much of it is needed.
 - The log reads back its own objects through other commands, and the engine through the coordinator. One mechanism could serve all three.
 - A job's program that was built with 0.3.0 cannot read objects of the ledger. It needs one only if it takes over from a job in SQL whose list of views lies in the bucket.

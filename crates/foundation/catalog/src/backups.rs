@@ -291,9 +291,7 @@ impl Catalog {
             // A copy's newest epoch may be older than one that its readers have seen.
             Pin(_) => self.incarnations.may_be_behind() || self.incarnations.awaits_outside(),
             // A new object would hide the sign that is being looked for.
-            Append(_) | NewProducer(_) | AllocateObject(_) | AllocateLedgerObject(_)
-                if self.incarnations.awaits_outside() =>
-            {
+            Append(_) | NewProducer(_) | AllocateObject(_) | NameObject(_) if self.incarnations.awaits_outside() => {
                 true
             }
             Append(_) if planted("closed-cluster-takes-records") => false,

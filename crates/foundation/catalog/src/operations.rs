@@ -319,7 +319,7 @@ commands! {
 
     // Objects.
     extents::AllocateObject = 47,
-    extents::AllocateLedgerObject = 840 since 3,
+    extents::NameObject = 840 since 3,
     extents::ClaimObjects = 48,
     extents::TakeOverObjects = 310,
     extents::NoteUpload = 230,

@@ -45,7 +45,8 @@ impl ObjectSource<'_> {
             }
         }
         let error = error.context(format!("cannot copy from {}", bucket.location()));
-        if !error.is::<Flaw>() || object.length == 0 || planted("backup-reports-no-loss") {
+        if !error.is::<Flaw>() || self.catalog.extents.extent_in(extent).is_none() || planted("backup-reports-no-loss")
+        {
             return Err(error);
         }
         self.unread.borrow_mut().push((object, error));
@@ -70,7 +71,8 @@ impl ObjectSource<'_> {
 
 /// Whether two machines have found an object of the log missing or damaged. The cluster goes on without it, so a backup does.
 fn is_lost(catalog: &Catalog, object: Span) -> bool {
-    object.length > 0 && LossOf(object.extent).answer(catalog).is_some_and(|loss| loss.only_finder.is_none())
+    LossOf(object.extent).answer(catalog).is_some_and(|loss| loss.only_finder.is_none())
+        && catalog.extents.extent_in(object.extent).is_some()
 }
 
 /// Whether a backup lacks some of `span` because the cluster's bucket did. 0.2.0 copied a cut object as it was.

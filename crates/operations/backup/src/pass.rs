@@ -359,7 +359,7 @@ impl<'a> Passes<'a> {
     }
 }
 
-/// The pieces to write for `span`. The end of one of the job's objects is not known until it has been read.
+/// The pieces to write for `span`. The end of an object that was named without a length is not known until it has been read.
 fn lacking_pieces(listing: &Listing, span: Span) -> Vec<Piece> {
     let extent = span.extent;
     if extent.is_object() {

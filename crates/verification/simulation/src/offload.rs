@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use weir_catalog::extents::{ExtentId, ListLedgerObjects, ListOffloaded, Span};
 use weir_catalog::plan::ReadPlan;
-use weir_catalog::settings::{ReadSettings, SettingsVersion};
+use weir_catalog::settings::{ReadSettings, Settings, SettingsVersion};
 use weir_runtime::version::ClusterVersion;
 use weir_simulator::Simulation;
 use weir_store::{blocks, object_name};
@@ -20,10 +20,7 @@ pub(crate) async fn watch(simulation: Simulation, cluster: Rc<Cluster>) {
         simulation.sleep(simulation.duration(Duration::ZERO..SECOND * 2)).await;
         let (mut absent, _) = cluster.query(ListOffloaded(ExtentId(0))).await;
         let settings = cluster.query(ReadSettings).await.expect("the cluster was founded");
-        cluster.buckets.named_by(&settings).with_contents(|contents| {
-            let size = |it: &Span| contents.get(&object_name(cluster.tool().cluster, it.extent)).map(|it| it.len());
-            absent.retain(|object| size(object) != Some(blocks::stored_bytes(object.blocks().end) as usize));
-        });
+        keep_absent(&cluster, &settings, &mut absent);
         if !absent.is_empty() {
             let lost = cluster.query(ListOffloaded(ExtentId(0))).await.0.into_iter().find(|it| absent.contains(it));
             assert_eq!(lost, None, "the log needs an object that the bucket lacks");
@@ -34,12 +31,19 @@ pub(crate) async fn watch(simulation: Simulation, cluster: Rc<Cluster>) {
     }
 }
 
+/// Keeps those `objects` that the bucket lacks, or has at another length.
+fn keep_absent(cluster: &Cluster, settings: &Settings, objects: &mut Vec<Span>) {
+    cluster.buckets.named_by(settings).with_contents(|contents| {
+        let size = |it: &Span| contents.get(&object_name(cluster.tool().cluster, it.extent)).map(|it| it.len());
+        objects.retain(|object| size(object) != Some(blocks::stored_bytes(object.blocks().end) as usize));
+    });
+}
+
 /// An object that is needed both before and after a look at the bucket, under the same settings, was needed during it.
 async fn check_ledger(cluster: &Cluster) {
     let (version, settings) = (cluster.query(SettingsVersion).await, cluster.query(ReadSettings).await);
     let (mut absent, _) = cluster.query(ListLedgerObjects(ExtentId(0))).await;
-    let present = cluster.buckets.named_by(&settings.expect("the cluster was founded")).ids();
-    absent.retain(|object| !present.contains(object));
+    keep_absent(cluster, &settings.expect("the cluster was founded"), &mut absent);
     if !absent.is_empty() {
         let lost = cluster.query(ListLedgerObjects(ExtentId(0))).await.0.into_iter().find(|it| absent.contains(it));
         let is_current = cluster.query(SettingsVersion).await == version;

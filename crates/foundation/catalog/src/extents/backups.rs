@@ -84,14 +84,12 @@ impl Extents {
     }
 
     pub(crate) fn contents(&self) -> impl Iterator<Item = Span> {
-        let of_log = BTreeMap::from_iter(
-            self.offloads
-                .objects
-                .iter()
-                .filter(|_| !planted("backup-takes-cut-objects"))
-                .map(|(extent, object)| (*object, *extent)),
-        );
-        let length = move |id, own| of_log.get(&id).map_or(own, |&extent| self.confirmed_bytes(extent));
+        // One that was named below cluster version 3 has only the length of the extent that moved there.
+        let of_log = BTreeMap::from_iter(self.offloads.objects.iter().map(|(extent, object)| (*object, *extent)));
+        let length = move |id: ExtentId, own| match id.is_object() && planted("backup-takes-cut-objects") {
+            true => 0,
+            false => of_log.get(&id).map_or(own, |&extent| self.confirmed_bytes(extent)),
+        };
         let spans = self.extents.iter().map(move |(&id, it)| Span {
             extent: id,
             offset: 0,

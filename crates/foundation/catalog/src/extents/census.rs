@@ -125,7 +125,7 @@ impl Extents {
     }
 
     pub(crate) fn count_all(&mut self) {
-        self.bytes = self.extents.iter().fold(0, |bytes, (_, extent)| extent.confirmed_bytes.wrapping_add(bytes));
+        self.bytes = self.extents.keys().fold(0, |bytes, &id| self.counted_bytes(id).wrapping_add(bytes));
         Vec::from_iter(self.extents.keys().copied()).into_iter().for_each(|id| self.count(id));
     }
 

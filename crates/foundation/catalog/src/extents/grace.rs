@@ -10,9 +10,9 @@ use std::collections::BTreeSet;
 use serde::{Deserialize, Serialize};
 use weir_runtime::faults::planted;
 
-use super::{AllocateObject, ExtentId};
+use super::{ExtentId, Span};
 use crate::paged::PagedMap;
-use crate::{Catalog, Command, Context, Query};
+use crate::{Catalog, Query};
 
 const HOUR_MS: u64 = 3600 * 1000;
 /// Whole hours, after the one in which an object died.
@@ -41,6 +41,12 @@ impl Grace {
     fn is_alive(&self, extent: ExtentId) -> bool {
         let (word, bit) = word_and_bit(extent);
         extent.is_object() && self.alive.get(&word).is_some_and(|bits| bits & bit != 0)
+    }
+
+    pub fn note_birth(&mut self, object: ExtentId, running_ms: u64) {
+        let (word, bit) = word_and_bit(object);
+        self.alive.insert(word, self.alive.get(&word).unwrap_or(&0) | bit);
+        self.tick(running_ms);
     }
 
     pub fn note_death(&mut self, extent: ExtentId) {
@@ -79,29 +85,13 @@ impl Grace {
     }
 }
 
-/// As [`AllocateObject`], for an object that may hold files of the ledger.
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct AllocateLedgerObject(pub u64);
-
-impl Command for AllocateLedgerObject {
-    type Reply = ExtentId;
-
-    fn apply(self, catalog: &mut Catalog, context: &Context) -> ExtentId {
-        let object = AllocateObject(self.0).apply(catalog, context);
-        let ((word, bit), grace) = (word_and_bit(object), &mut catalog.extents.grace);
-        grace.alive.insert(word, grace.alive.get(&word).unwrap_or(&0) | bit);
-        grace.tick(context.running_ms);
-        object
-    }
-}
-
 /// Asks for some of the ledger's objects that more than their writers need, and so have been uploaded, from this one on.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub struct ListLedgerObjects(pub ExtentId);
 
 impl Query for ListLedgerObjects {
-    /// Those, and the object to go on from.
-    type Reply = (Vec<ExtentId>, Option<ExtentId>);
+    /// The bytes of each, and the object to go on from.
+    type Reply = (Vec<Span>, Option<ExtentId>);
 
     fn answer(&self, Catalog { extents, .. }: &Catalog) -> Self::Reply {
         let held = BTreeSet::from_iter(extents.holds.iter().map(|(_, extent)| *extent));
@@ -110,23 +100,25 @@ impl Query for ListLedgerObjects {
             let others = u64::from(held.contains(id)) + u64::from(extents.spared.contains(**id));
             extents.grace.is_alive(**id) && extent.references > others
         });
-        (used.map(|(id, _)| *id).collect(), all.next().map(|(id, _)| *id))
+        let whole = used.map(|(&extent, it)| Span { extent, offset: 0, length: it.confirmed_bytes });
+        (whole.collect(), all.next().map(|(id, _)| *id))
     }
 }
 
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::Event;
-    use crate::extents::{DeadObjects, DeletableObjects, DropHold};
+    use crate::extents::{AllocateObject, DeadObjects, DeletableObjects, DropHold, NameObject};
     use crate::sessions::SessionId;
+    use crate::{Command, Context, Event};
 
     #[test]
     fn an_object_of_the_ledger_is_deletable_a_day_after_its_death_and_any_other_at_once() {
         let at = |running_ms| Context { session: SessionId::default(), index: 0, now_ms: 0, running_ms };
         let (mut catalog, mut deaths) = (Catalog::default(), Vec::new());
         let born = at(100 * HOUR_MS);
-        let ledgers = Vec::from_iter((0..200).map(|random| AllocateLedgerObject(random).apply(&mut catalog, &born)));
+        let name = |random| NameObject { random, bytes: 1, is_for_ledger: true };
+        let ledgers = Vec::from_iter((0..200).map(|random| name(random).apply(&mut catalog, &born)));
         let other = AllocateObject(0).apply(&mut catalog, &born);
         DropHold(vec![other]).apply(&mut catalog, &born);
         assert_eq!(DeletableObjects(vec![other]).answer(&catalog), [other]);

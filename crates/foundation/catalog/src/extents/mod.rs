@@ -56,11 +56,11 @@ pub use columns::Unindexed;
 pub use drain::{Load, LoadOf};
 pub use duties::{Duties, DutiesFrom, DutiesSince, Duty, News, NewsFor};
 pub use fitness::{Fitness, UnfitStores};
-pub use grace::{AllocateLedgerObject, ListLedgerObjects};
+pub use grace::ListLedgerObjects;
 pub use losses::{LossOf, ObjectLoss, ReportObject};
 pub use objects::{
-    AllocateObject, ClaimObjects, ClaimedObjects, DeadObjects, DeletableObjects, ForeignObjects, LastObject, Ownership,
-    ReadTenancy, TakeOverObjects, Tenancy,
+    AllocateObject, ClaimObjects, ClaimedObjects, DeadObjects, DeletableObjects, ForeignObjects, LastObject,
+    NameObject, Ownership, ReadTenancy, TakeOverObjects, Tenancy,
 };
 pub use offload::{
     DueOffers, DueOffloads, FinishOffload, IsOfferTaken, ListOffloaded, NoteUpload, OfferObject, Offload, OffloadWork,
@@ -122,7 +122,7 @@ pub struct Extents {
     fetches: BTreeMap<CopyId, ExtentId>,
     #[serde(default)]
     pass: Option<Pass>,
-    /// How many extents have each redundancy, and the confirmed bytes of all.
+    /// How many extents have each redundancy, and the confirmed bytes of all but the objects.
     #[serde(default)]
     counts: BTreeMap<Redundancy, u64>,
     #[serde(default)]
@@ -199,14 +199,19 @@ pub(crate) fn handle_event(catalog: &mut Catalog, event: Event, context: &Contex
 }
 
 impl Extents {
-    /// How long an extent is, or 0 if it does not live.
+    /// How long an extent is, or 0 if it does not live. An object has a length only if it was [named](NameObject) with one.
     pub fn confirmed_bytes(&self, extent: ExtentId) -> u64 {
         self.extents.get(&extent).map_or(0, |extent| extent.confirmed_bytes)
     }
 
+    /// The same, but nothing for an object, whose bytes were never on the stores.
+    fn counted_bytes(&self, extent: ExtentId) -> u64 {
+        if extent.is_object() { 0 } else { self.confirmed_bytes(extent) }
+    }
+
     /// Whether the stores have to keep any bytes of `extent`.
     pub fn needs_copies(&self, extent: ExtentId) -> bool {
-        self.confirmed_bytes(extent) > 0 && !self.is_offloaded(extent)
+        self.counted_bytes(extent) > 0 && !self.is_offloaded(extent)
     }
 
     /// Whether `span` is alive and confirmed, so that a command may reference it.
@@ -276,7 +281,7 @@ impl Extents {
             self.drop_copies(id, |_| true);
             self.enqueue(id, None);
             self.count_as(id, None);
-            self.bytes = self.bytes.wrapping_sub(self.confirmed_bytes(id));
+            self.bytes = self.bytes.wrapping_sub(self.counted_bytes(id));
             self.moves.remove(&id);
             self.forget_offload(id);
             self.grace.note_death(id);

@@ -14,7 +14,7 @@ use serde::{Deserialize, Serialize};
 use weir_runtime::faults::planted;
 use weir_runtime::version::ClusterVersion;
 
-use super::{Extent, ExtentId, Extents};
+use super::{Extent, ExtentId, Extents, LONGEST_EXTENT};
 use crate::{Catalog, Command, Context, Query};
 
 /// Set in the id of an object. Next comes a counter that only objects move: the log of a cluster with old
@@ -157,6 +157,31 @@ impl Command for AllocateObject {
         extents.extents.insert(id, Extent { references: 1, ..Extent::default() });
         extents.holds.insert((context.session, id));
         id
+    }
+}
+
+/// As [`AllocateObject`], for bytes that are ready. Blocks vouch only for themselves, so nothing but the length that is
+/// stored here can show that the bucket has cut an object between two of them.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct NameObject {
+    /// Any random number.
+    pub random: u64,
+    /// How long the object is, without checksums.
+    pub bytes: u64,
+    /// Whether it may hold files of the ledger, and so stays in the bucket for a day after its last use.
+    pub is_for_ledger: bool,
+}
+
+impl Command for NameObject {
+    type Reply = ExtentId;
+
+    fn apply(self, catalog: &mut Catalog, context: &Context) -> ExtentId {
+        let object = AllocateObject(self.random).apply(catalog, context);
+        catalog.extents.extent_mut(object).confirmed_bytes = self.bytes.min(LONGEST_EXTENT);
+        if self.is_for_ledger {
+            catalog.extents.grace.note_birth(object, context.running_ms);
+        }
+        object
     }
 }
 

@@ -50,7 +50,7 @@ impl Stake {
             CloseCluster(_) | ReopenCluster(_) => Stake::Promise,
             FenceOutput(_) | PrepareOutput(_) | AbortOutput(_) => Stake::Housekeeping,
             NoteUpload(_) | FinishOffload(_) | PauseOffloads(_) | ReportObject(_) => Stake::Housekeeping,
-            AllocateLedgerObject(_) | AskForReadback(_) | FinishReadback(_) => Stake::Housekeeping,
+            NameObject(_) | AskForReadback(_) | FinishReadback(_) => Stake::Housekeeping,
             CommitOutput(_) => Stake::Promise,
             TookOver(_) | TakeOverObjects(_) => Stake::Promise,
             // It gives the checkpoint whose transactions the coordinator will commit.

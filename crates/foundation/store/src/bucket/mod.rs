@@ -30,7 +30,7 @@ pub use self::offload::Reservation;
 use self::retry::{Straggler, Troubles};
 use self::standing::Standing;
 pub use self::standing::{Haste, Reader};
-use crate::{Hold, Store, Written, blocks};
+use crate::{Store, Written, blocks};
 
 /// The most reads that one process has under way.
 const READS_IN_FLIGHT: usize = 32;
@@ -136,11 +136,12 @@ impl Bucket {
 
     /// Makes `parts` durable as one new object, however long that takes.
     pub async fn write_parts(&self, parts: &[Bytes]) -> Written {
-        self.write_as(self.store.allocate_object().await, parts).await
+        self.write_object(parts, false).await
     }
 
-    async fn write_as(&self, hold: Hold, parts: &[Bytes]) -> Written {
+    async fn write_object(&self, parts: &[Bytes], is_for_ledger: bool) -> Written {
         let length = parts.iter().map(|part| part.len() as u64).sum();
+        let hold = self.store.name_object(length, is_for_ledger).await;
         let span = Span { extent: hold.extent(), offset: 0, length };
         let (mut data, mut pieces) = (blocks::Parts::new(parts), Vec::new());
         for piece in blocks::pieces(span.blocks()) {

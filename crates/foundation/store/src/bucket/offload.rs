@@ -6,6 +6,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt, stream};
+use weir_catalog::Query;
 use weir_catalog::extents::{
     BLOCK_BYTES, DueOffers, DueOffloads, ExtentId, FinishOffload, IsOfferTaken, ListLedgerObjects, ListOffloaded,
     NoteUpload, OfferObject, Offload, PauseOffloads, ReportObject, ReserveOffload, Span,
@@ -80,13 +81,13 @@ impl Store {
         }
     }
 
-    /// Fails unless the bucket that `settings` name has every offloaded extent at its full length, and the ledger's objects.
+    /// Fails unless the bucket that `settings` name has every offloaded extent and every object of the ledger, at its full length.
     ///
     /// That stays true for as long as this session lasts, since neither gets another object until then.
     pub async fn check_offloaded(&self, settings: &Settings) -> Result<(), ObjectError> {
         self.meta.execute(PauseOffloads).await;
-        let mut needed = list_sole_copies(&self.meta).await;
-        if needed.is_empty() {
+        let [log, ledger] = list_sole_copies(&self.meta).await;
+        if log.is_empty() && ledger.is_empty() {
             return Ok(());
         }
         let bucket = self.open_bucket(settings).ok_or_else(|| {
@@ -95,9 +96,12 @@ impl Store {
             )
         })?;
         bucket.check().await?;
-        needed.sort_unstable();
-        let checks = stream::iter(needed.chunks(PAGE * 9 / 10)).map(|objects| bucket.check_listed(objects));
-        checks.buffer_unordered(READS_IN_FLIGHT).try_collect().await
+        for (user, mut needed) in [("log", log), ("ledger", ledger)] {
+            needed.sort_unstable();
+            let checks = stream::iter(needed.chunks(PAGE * 9 / 10)).map(|objects| bucket.check_listed(objects, user));
+            checks.buffer_unordered(READS_IN_FLIGHT).try_collect::<()>().await?;
+        }
+        Ok(())
     }
 }
 
@@ -193,7 +197,7 @@ impl Bucket {
     }
 
     /// Fails unless the bucket lists all of these `objects`, which are in order.
-    async fn check_listed(&self, objects: &[Span]) -> Result<(), ObjectError> {
+    async fn check_listed(&self, objects: &[Span], user: &str) -> Result<(), ObjectError> {
         let mut listed = BTreeMap::new();
         for object in objects {
             let name = self.name_of(object.extent);
@@ -204,11 +208,9 @@ impl Bucket {
             }
             let fate = match listed.get(&name) {
                 Some(&size) if size == blocks::stored_bytes(object.blocks().end) => continue,
-                Some(&size) if object.length == 0 && size > 0 && size % blocks::stored_bytes(1) == 0 => continue,
                 Some(_) => "has the wrong size",
                 None => "is missing",
             };
-            let user = if object.length == 0 { "ledger" } else { "log" };
             return Err(ObjectError(format!(
                 "the object {name} in {} {fate}, and the {user} needs it. Copy all of the cluster's folder there first",
                 self.objects.location()
@@ -218,19 +220,18 @@ impl Bucket {
     }
 }
 
-/// The objects of the log, and those of the ledger. The catalog does not know how long the latter are, so they have no length.
-pub(super) async fn list_sole_copies(meta: &Meta) -> Vec<Span> {
+/// The objects of the log, and those of the ledger.
+pub(super) async fn list_sole_copies(meta: &Meta) -> [Vec<Span>; 2] {
+    let has_ledger = meta.version() >= ClusterVersion::THIRD && !planted("ledger-objects-are-not-listed");
+    let log = list_all(meta, ListOffloaded).await;
+    [log, if has_ledger { list_all(meta, ListLedgerObjects).await } else { Vec::new() }]
+}
+
+async fn list_all<Q: Query<Reply = (Vec<Span>, Option<ExtentId>)>>(meta: &Meta, page: fn(ExtentId) -> Q) -> Vec<Span> {
     let (mut objects, mut rest) = (Vec::new(), Some(ExtentId(0)));
     while let Some(from) = rest {
-        let (some, next) = meta.query(ListOffloaded(from)).await;
+        let (some, next) = meta.query(page(from)).await;
         objects.extend(some);
-        rest = next;
-    }
-    rest =
-        (meta.version() >= ClusterVersion::THIRD && !planted("ledger-objects-are-not-listed")).then_some(ExtentId(0));
-    while let Some(from) = rest {
-        let (some, next) = meta.query(ListLedgerObjects(from)).await;
-        objects.extend(some.into_iter().map(|extent| Span { extent, offset: 0, length: 0 }));
         rest = next;
     }
     objects

@@ -1,10 +1,10 @@
 //! Slowly reading every object. The bucket has the only copy, so a loss must show while a backup can still make it good.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::convert::Infallible;
 use std::time::Duration;
 
-use weir_catalog::extents::{BLOCK_BYTES, DeadObjects, ExtentId, ForeignObjects, Span};
+use weir_catalog::extents::{BLOCK_BYTES, DeadObjects, ExtentId, Locate, Span};
 use weir_runtime::faults::planted;
 
 use super::offload::{list_sole_copies, parts_of};
@@ -37,7 +37,7 @@ impl Bucket {
         }
     }
 
-    /// The catalog knows the lengths of the log's objects. Those of the job's and the ledger's are taken from the listing.
+    /// An object of the job that was named below cluster version 3 has no length in the catalog, and gets the listing's.
     async fn objects_in_use(&self) -> Vec<Span> {
         let (mut objects, mut after) = (BTreeMap::<ExtentId, u64>::new(), None);
         loop {
@@ -46,16 +46,13 @@ impl Bucket {
             let listed = page.iter().filter_map(|(name, size)| Some((self.object_called(name)?, length(*size))));
             let listed = Vec::from_iter(listed.filter(|(id, _)| id.is_object()));
             let ids = Vec::from_iter(listed.iter().map(|(id, _)| *id));
-            let (foreign, dead) = (self.meta.query(ForeignObjects(ids.clone())), self.meta.query(DeadObjects(ids)));
-            let unused = BTreeSet::from_iter(foreign.await.into_iter().chain(dead.await));
-            objects.extend(listed.into_iter().filter(|(id, _)| !unused.contains(id)));
+            for (location, (id, listed)) in self.meta.query(Locate(ids)).await.into_iter().zip(listed) {
+                objects.extend(location.map(|it| (id, it.sealed_bytes.filter(|&bytes| bytes > 0).unwrap_or(listed))));
+            }
             let Some((last, _)) = page.into_iter().nth(PAGE - 1) else { break };
             after = Some(last);
         }
-        for Span { extent, length, .. } in list_sole_copies(&self.meta).await {
-            let listed = objects.entry(extent).or_default();
-            *listed = if length > 0 { length } else { 1.max(*listed) };
-        }
+        objects.extend(list_sole_copies(&self.meta).await.concat().into_iter().map(|it| (it.extent, it.length)));
         objects.into_iter().map(|(extent, length)| Span { extent, offset: 0, length }).collect()
     }
 

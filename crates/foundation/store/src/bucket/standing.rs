@@ -208,9 +208,7 @@ impl Bucket {
     fn upload_and_show(&self, parts: Vec<Bytes>, is_for_ledger: bool) -> Upload {
         let (bucket, reader) = (self.clone(), self.standing.reader.borrow().clone());
         async move {
-            let store = &bucket.store;
-            let hold = if is_for_ledger { store.allocate_ledger_object().await } else { store.allocate_object().await };
-            let written = bucket.write_as(hold, &parts).await;
+            let written = bucket.write_object(&parts, is_for_ledger).await;
             let Some(reader) = reader else { return Some(written) };
             let Err(error) = reader(written.span).await else { return Some(written) };
             if bucket.problem().is_none() {

@@ -87,7 +87,7 @@ impl Appender {
         Appender { is_yielding: true, ..self }
     }
 
-    /// Has its objects named as [the ledger's](Store::allocate_ledger_object).
+    /// Has its objects named as [the ledger's](weir_catalog::extents::NameObject::is_for_ledger).
     pub fn for_ledger(self) -> Appender {
         Appender { is_for_ledger: true, ..self }
     }

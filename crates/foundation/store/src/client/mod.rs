@@ -17,9 +17,10 @@ use std::rc::Rc;
 use bytes::Bytes;
 use tokio::sync::oneshot;
 use weir_catalog::Command;
-use weir_catalog::extents::{AllocateLedgerObject, AllocateObject, ExtentId, Location, Span, StoreId};
+use weir_catalog::extents::{AllocateObject, ExtentId, Location, NameObject, Span, StoreId};
 use weir_meta::Meta;
 use weir_runtime::Host;
+use weir_runtime::version::ClusterVersion;
 
 pub use appender::{Appender, AppenderOptions, Written};
 use directory::Directory;
@@ -68,15 +69,19 @@ impl Store {
 
     /// Names and holds an extent whose bytes the caller will keep in a bucket. It may be cancelled.
     pub async fn allocate_object(&self) -> Hold {
-        self.name_object(AllocateObject).await
+        self.hold_object(AllocateObject).await
     }
 
-    /// The same for one that may hold files of the ledger, and so stays in the bucket for a day after its last use.
-    pub async fn allocate_ledger_object(&self) -> Hold {
-        self.name_object(AllocateLedgerObject).await
+    /// The same for one of so many `bytes`, which the catalog remembers from cluster version 3 on.
+    pub(crate) async fn name_object(&self, bytes: u64, is_for_ledger: bool) -> Hold {
+        if is_for_ledger || self.meta.version() >= ClusterVersion::THIRD {
+            self.hold_object(|random| NameObject { random, bytes, is_for_ledger }).await
+        } else {
+            self.allocate_object().await
+        }
     }
 
-    async fn name_object<C: Command<Reply = ExtentId> + 'static>(&self, command: fn(u64) -> C) -> Hold {
+    async fn hold_object<C: Command<Reply = ExtentId> + 'static>(&self, command: impl FnOnce(u64) -> C) -> Hold {
         // A clone of a running machine draws the same numbers, but not in the same nanosecond.
         let command = command(self.host.random() ^ u64::from(self.host.now().since_start().subsec_nanos()));
         // The command may apply after the caller has gone, and somebody must then let go of the hold.

@@ -2,6 +2,7 @@
 
 use std::rc::Rc;
 
+use weir_backup::{Backup, Place};
 use weir_catalog::extents::{Census, DeadObjects, DueReadbacks, ExtentId, ListLedgerObjects, PauseOffloads};
 use weir_catalog::ledger::CountRuns;
 use weir_catalog::settings::LedgerFiles;
@@ -9,10 +10,12 @@ use weir_engine::Connections;
 use weir_engine::connections::S3;
 use weir_ledger::{Reader, Scan, Store, Value};
 use weir_meta::Meta;
-use weir_simulation::{Administrator, Shape, Trial};
+use weir_simulation::{Administrator, Shape, SimulatedBucket, Trial, copier_of};
 use weir_simulator::{DiskFaults, Machine, PlantedBug, Process, Simulation, check_seeds};
+use weir_store::blocks::stored_bytes;
 
 use super::bucket_incarnations::sweeps;
+use super::lost_objects::until_reported;
 use super::{MINUTE, SECOND, processes, running, strike};
 
 const LACKING: &str = "the ledger needs an object";
@@ -25,7 +28,7 @@ fn shape(ledger_files: LedgerFiles) -> Shape {
 }
 
 async fn objects(trial: &Trial) -> Vec<ExtentId> {
-    trial.cluster.query(ListLedgerObjects(ExtentId(0))).await.0
+    trial.cluster.query(ListLedgerObjects(ExtentId(0))).await.0.iter().map(|object| object.extent).collect()
 }
 
 /// A cluster whose ledger has had a few merges.
@@ -42,6 +45,11 @@ fn cached_bytes(node: &Process) -> u64 {
 
 async fn bills(reader: &Reader) -> Vec<Vec<Value>> {
     reader.snapshot().await.rows(&Scan::of("bills")).await.unwrap()
+}
+
+fn new_bucket() -> Connections {
+    let s3 = S3 { bucket: "new".into(), prefix: "".into(), endpoint: None, region: None, credentials_file: None };
+    Connections { s3: Some(s3), ..Default::default() }
 }
 
 /// Leaves the tables as they are.
@@ -86,8 +94,7 @@ fn the_settings_lead_only_to_a_bucket_that_has_all_of_the_ledger() {
         let trial = merging(&simulation, shape(LedgerFiles::Merged)).await;
         let (old, new) = (&trial.cluster.bucket, &trial.cluster.buckets.other);
         let administrator = Administrator::new(&simulation, &trial.cluster);
-        let s3 = S3 { bucket: "new".into(), prefix: "".into(), endpoint: None, region: None, credentials_file: None };
-        let switch = async || administrator.connect(Connections { s3: Some(s3.clone()), ..Default::default() }).await;
+        let switch = async || administrator.connect(new_bucket()).await;
 
         // This merge has written what the copy will lack, and is installed only after the switch.
         let nodes = processes(&trial, "ledger");
@@ -236,6 +243,48 @@ fn an_object_that_the_bucket_loses_is_reported_though_no_query_reads_it() {
         trial.finish().await;
     };
     check_seeds(0..3, story);
+}
+
+/// Every block that is left is sound, so only the length shows it. In some seeds none is left.
+#[test]
+fn an_object_that_is_cut_at_the_end_of_a_block_is_noticed_by_a_backup_a_change_of_bucket_and_the_scrub() {
+    let story = async |simulation: Simulation| {
+        let mut shape = shape(LedgerFiles::All).offloading_log();
+        shape.ledger_retention.epochs = None;
+        let trial = merging(&simulation, shape).await;
+        rest(&simulation, &trial).await;
+        ["ledger", "worker"].iter().flat_map(|role| processes(&trial, role)).for_each(|process| process.stop());
+        let (cluster, bucket) = (&trial.cluster, &trial.cluster.bucket);
+        let name = |object| weir_store::object_name(cluster.tool().cluster, object);
+        let mut copy = bucket.with_contents(|contents| contents.clone());
+        let object = objects(&trial).await.into_iter().max_by_key(|object| copy[&name(*object)].len()).unwrap();
+        let cut = copy.get_mut(&name(object)).unwrap();
+        cut.truncate(cut.len() - stored_bytes(1) as usize);
+        bucket.disguise(Some(object), Some(cut.clone()));
+
+        let place = Place::bucket(&simulation.host(), Rc::new(SimulatedBucket::new(&simulation)));
+        let back_up = async || copier_of(cluster, place.clone()).once().await;
+        let failure = format!("{:#}", back_up().await.expect_err("the backup passes for whole"));
+        assert!(failure.contains(&name(object)), "{failure}");
+        until_reported(&simulation, &trial, &[format!("{:016x}", object.0)]).await;
+        assert!(back_up().await.is_err(), "the backup does without the ledger's object");
+
+        cluster.buckets.other.with_contents(|other| {
+            *other = bucket.with_contents(|contents| contents.clone());
+            other.insert(name(object), copy[&name(object)].clone());
+        });
+        let refusal = Administrator::new(&simulation, cluster).connect(new_bucket()).await.unwrap_err();
+        assert!(format!("{refusal:#}").contains("has the wrong size, and the ledger needs it"), "{refusal:#}");
+
+        bucket.hide(None);
+        until_reported(&simulation, &trial, &[]).await;
+        back_up().await.unwrap();
+        Backup::check(&place).await.unwrap();
+        cluster.machines.iter().for_each(Machine::start);
+        trial.finish().await;
+    };
+    check_seeds(0..3, story);
+    PlantedBug::new("backup-takes-cut-objects", "passes for whole").assert_caught(0..3, story);
 }
 
 /// The sweeps of a cluster cannot know of an image of its disks, and one that is started cannot know of the original.

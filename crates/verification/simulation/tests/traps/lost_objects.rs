@@ -31,7 +31,7 @@ fn spoil(trial: &Trial, object: Span, way: u64) -> Bytes {
     sound
 }
 
-async fn until_reported(simulation: &Simulation, trial: &Trial, objects: &[String]) {
+pub(super) async fn until_reported(simulation: &Simulation, trial: &Trial, objects: &[String]) {
     let reporting = async {
         while trial.cluster.query(Census).await.lost_objects != objects {
             simulation.sleep(SECOND).await;
