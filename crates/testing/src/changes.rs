@@ -77,6 +77,15 @@ impl TestCluster {
         gaps.into_iter().map(|gap| (gap.partition as u32, gap.first_offset..gap.next_offset)).collect()
     }
 
+    /// Does the same, but is interrupted after a few seconds, in which the job must not be able to go on.
+    #[doc(hidden)]
+    pub async fn abandon_skip_lost(&self, source: &str) {
+        let (host, sources) = (self.simulation.host(), [source.to_owned()]);
+        let meta = weir_meta::Meta::join(&host, self.base.voters.tool()).await;
+        assert!(host.timeout(std::time::Duration::from_secs(5), stored::skip_lost(&meta, &sources)).await.is_err());
+        meta.leave().await;
+    }
+
     /// Does what `weir savepoint take` does, and gives the savepoint's epoch.
     pub async fn take_savepoint(&self, name: &str) -> Result<Epoch> {
         let taking = stored::take_savepoint(&self.base.meta, name);

@@ -29,6 +29,20 @@ async fn lose(trial: &Trial, ids: std::ops::Range<u64>) {
 }
 
 #[test]
+fn a_command_that_was_interrupted_excuses_no_later_loss() {
+    check_seeds(0..2, async |simulation| {
+        let trial = Trial::start(&simulation, settings(), TOTAL).await;
+        trial.cluster.expect_failures();
+        send(&trial, 0..100).await;
+        trial.rescale(0);
+        simulation.sleep(Duration::from_secs(10)).await;
+        trial.cluster.abandon_skip_lost("events").await;
+        lose(&trial, 100..150).await;
+        assert_eq!(trial.view("total").await.unwrap(), ["100"]);
+    });
+}
+
+#[test]
 fn it_skips_them_only_when_told_and_each_epoch_lists_just_those_that_it_lacks() {
     check_seeds(0..3, async |simulation| {
         let trial = Trial::start(&simulation, settings(), TOTAL).await;
