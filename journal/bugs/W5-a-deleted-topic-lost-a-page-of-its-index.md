@@ -8,3 +8,6 @@
 If that page lay in a new extent, nothing kept the extent, and recoding let it go.
 
 **Fix.** A flush folds no entries of a deleted topic (`catalog/src/log/append.rs`).
+Recoding now asks the same question, `Log::is_living`. Rewrites refused a deleted topic already, and a merge of sequences keeps its own extent.
+
+**Test.** `a_flush_that_was_under_way_leaves_no_page_of_a_deleted_topic_in_its_extent`, in `catalog/src/log/tests/trash.rs`.

@@ -4,7 +4,7 @@ use serde::{Deserialize, Serialize};
 use weir_runtime::faults::{planted, reached};
 use weir_runtime::version::ClusterVersion;
 
-use super::index::{Partition, fold, full_pages};
+use super::index::{fold, full_pages};
 use super::{BrokerId, Log, Page, PartitionId, Stamp};
 use crate::extents::{ExtentId, Extents, Refusal, Span};
 use crate::{Catalog, Command, Context};
@@ -155,10 +155,8 @@ impl Command for Append {
         }
         for page in &self.pages {
             let span = rest.split_off_front(page.bytes.into());
-            // A deleted topic keeps only the extents that it had then, so it must not come to need this one.
-            let is_living = |it: &&mut Partition| it.leader.is_some() || log.layout.name_of(page.partition).is_some();
-            if let Some(partition) = log.partitions.get_mut(page.partition.0 as usize).filter(is_living) {
-                fold(&mut partition.entries, page, span);
+            if log.is_living(page.partition) {
+                fold(&mut log.partitions[page.partition.0 as usize].entries, page, span);
             }
         }
         Ok(Appended {

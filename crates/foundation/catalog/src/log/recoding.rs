@@ -122,7 +122,9 @@ impl RecodedRange {
         let pieces = self.last_piece.iter().filter(|_| !planted("log-keeps-only-the-page"));
         let spans =
             Vec::from_iter(parts.chain(pieces).chain(self.pages.iter().map(|(_, span)| span)).chain([&entry.span]));
-        let may_keep = log.history.goal_of(id).is_some() && spans.iter().all(|&&span| extents.check(span).is_ok());
+        let may_keep = log.is_living(id)
+            && log.history.goal_of(id).is_some()
+            && spans.iter().all(|&&span| extents.check(span).is_ok());
         let current = log.partitions.get_mut(id.0 as usize).filter(|it| {
             (version == it.segments.version && (from..to).contains(&it.start_of_flushes()))
                 || planted("log-takes-stale-recoding")

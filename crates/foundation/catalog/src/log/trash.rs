@@ -52,6 +52,11 @@ impl Trash {
 }
 
 impl Log {
+    /// Whether a broker may give the partition new bytes. A deleted topic keeps only the extents that it had then.
+    pub(super) fn is_living(&self, id: PartitionId) -> bool {
+        self.partitions.get(id.0 as usize).is_some_and(|it| it.leader.is_some() || self.layout.name_of(id).is_some())
+    }
+
     /// Keeps all that the topic `name` has, which is about to leave the layout.
     pub(super) fn put_in_trash(&mut self, extents: &mut Extents, name: &str, context: &Context) {
         let topic = self.layout.topics[name].clone();

@@ -66,3 +66,16 @@ fn it_goes_on_above_a_topic_that_has_had_its_name_meanwhile() {
     assert_eq!(Vec::from_iter(log.bounds_of("topic").iter().map(|it| (it.earliest(), it.end))), [(0, 20), (0, 20)]);
     assert!(log.catalog.log.topics_version() > before);
 }
+
+#[test]
+fn a_flush_that_was_under_way_leaves_no_page_of_a_deleted_topic_in_its_extent() {
+    let mut log = Fixture::at(ClusterVersion::THIRD, 2);
+    while log.pages.is_empty() {
+        log.append([0]);
+    }
+    let entries = log.catalog.log.partitions[0].entries.clone();
+    log.roll();
+    log.delete("topic");
+    assert_eq!(log.append([0]), [false]);
+    assert_eq!(log.catalog.log.partitions[0].entries, entries);
+}
