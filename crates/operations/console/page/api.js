@@ -16,17 +16,22 @@ export function query(sql) {
 }
 
 async function ask(path, request) {
-  const response = await fetch(new URL(path, location.origin), request);
-  const answer = await response.json();
+  const silent = (cause) => Promise.reject(new Silence("This console's machine does not answer.", { cause }));
+  const response = await fetch(new URL(path, location.origin), request).catch(silent);
+  const answer = await response.json().catch(silent);
   if (!response.ok) throw new Error(answer.error);
   return answer;
 }
 
-// Does `work` again and again while the page is in view.
+// No answer has come, or none that is Weir's.
+export class Silence extends Error {}
+
+// Does `work` again and again while the page is in view, and at once when it comes back into view.
 export async function every(periodMs, work) {
-  try {
-    if (!document.hidden) await work();
-  } finally {
-    setTimeout(every, periodMs, periodMs, work);
+  let wake = () => {};
+  document.addEventListener("visibilitychange", () => wake());
+  for (;;) {
+    if (!document.hidden) await work().catch(reportError);
+    await new Promise((resolve) => setTimeout((wake = resolve), periodMs));
   }
 }

@@ -16,7 +16,7 @@ export function checkpoints({ job }) {
     ["Took", (checkpoint) => duration(checkpoint.total), "number"],
     [legend, (checkpoint) => bar(checkpoint, longest), "stretch"],
     ["Pause", (checkpoint) => duration(checkpoint.pause), "number"],
-    ["State", (checkpoint) => bytes(checkpoint.state_bytes), "number"],
+    ["State written", (checkpoint) => bytes(checkpoint.state_bytes), "number"],
     ["Finished last", (checkpoint) => checkpoint.slowest],
     ["Worked longest", (checkpoint) => checkpoint.busiest],
   ];

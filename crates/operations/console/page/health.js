@@ -1,9 +1,9 @@
 // The sentence that leads the page, and the few figures under it.
 
+import { Silence } from "./api.js";
 import { html } from "./dom.js";
 import { clock, duration, exactly, isMeasured, rate, roughly, seconds } from "./format.js";
 
-const MOST_PROBLEMS = 4;
 const MOST_LINKS = 8;
 
 export function health({ health: { sentence, advice, suspect }, problems, awaits_take_over }) {
@@ -11,19 +11,17 @@ export function health({ health: { sentence, advice, suspect }, problems, awaits
   const stressed = [sentence.slice(0, place), html("strong", {}, suspect), sentence.slice(place + suspect?.length)];
   // The checkpoints' table tells of a slow one. Here it would come and go, and might name a victim.
   const lasting = problems.filter((problem) => !problem.startsWith("A checkpoint is slow") && !sentence.includes(problem.slice(1)));
-  const shown = lasting.slice(0, MOST_PROBLEMS);
-  if (lasting.length > shown.length) shown.push(`and ${lasting.length - shown.length} more`);
   return [
     html("h1", {}, place < 0 ? sentence : stressed),
     advice && html("p", {}, advice),
     awaits_take_over && html("p", {}, "The bucket keeps the former incarnation's objects until `weir take-over`."),
-    shown.length > 0 && html("ul", {}, shown.map((problem) => html("li", {}, problem))),
+    lasting.length > 0 && html("ul", {}, lasting.map((problem) => html("li", {}, problem))),
   ];
 }
 
 // For when this page's own machine gives no overview. `last` is the latest that it did give, if any.
 export function silence(last, error) {
-  const isRefusal = error.name === "Error";
+  const isRefusal = !(error instanceof Silence);
   const what = isRefusal ? `refuses to answer: ${error.message}` : "does not answer, so the cluster's health is unknown";
   return withoutNews(last, what);
 }

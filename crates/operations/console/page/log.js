@@ -8,6 +8,8 @@ import { quoted, recordsQuery, run } from "./sql.js";
 const NEWEST = 10;
 const ENOUGH_RECORDS = 100;
 const MOST_CONDITIONS = 64;
+// An answer may have only 1 MiB, and large records would push the newest ones out.
+const LONGEST_TEXT = 500;
 
 export function topics({ topics }) {
   if (!topics.length) return nothing("The log has no topic.");
@@ -24,7 +26,7 @@ export function topics({ topics }) {
 
 // A partition may have fewer records left than this asks for.
 async function newestQuery(topic) {
-  return `SET weir.expired_records = 'skip';\n${recordsQuery(topic.name, newest(await visibleEnds(topic)))}`;
+  return `SET weir.expired_records = 'skip';\n${recordsQuery(topic.name, newest(await visibleEnds(topic)), LONGEST_TEXT)}`;
 }
 
 // By partition, where `log.TOPIC` ends. If the job reads the topic, that is at the newest epoch, and not at the newest record.

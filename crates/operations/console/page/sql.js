@@ -17,9 +17,11 @@ export function run(write) {
   form.scrollIntoView();
 }
 
-// Each condition gets a query of its own, which reads only the stretch that it names.
-export function recordsQuery(topic, conditions) {
-  const select = `SELECT log_partition, log_offset, timestamp, key, coalesce(value, value_bytes::text) AS value FROM log.${quoted('"', topic)}`;
+// Each condition gets a query of its own, which reads only the stretch that it names. With `longest`, texts are cut to that.
+export function recordsQuery(topic, conditions, longest) {
+  const whole = (name) => `coalesce(${name}, ${name}_bytes::text)`;
+  const texts = ["key", "value"].map((name) => `${longest ? `left(${whole(name)}, ${longest})` : whole(name)} AS ${name}`);
+  const select = `SELECT log_partition, log_offset, timestamp, ${texts.join(", ")} FROM log.${quoted('"', topic)}`;
   return conditions.map((condition) => `${select} WHERE ${condition}`).join("\nUNION ALL ");
 }
 
@@ -36,8 +38,12 @@ function show(answer, took) {
   outcome.replaceChildren(answer.is_cut_short ? toned("warning", `Only the first ${count}. Use psql for all.`) : count);
 }
 
+// A statement that is given while another runs comes next. Only the latest of those is kept.
+let next = null;
+
 async function execute(write) {
-  if (button.disabled) return;
+  next = button.disabled ? write : null;
+  if (next) return;
   button.disabled = true;
   outcome.replaceChildren("Running…");
   rows.replaceChildren();
@@ -48,6 +54,7 @@ async function execute(write) {
     outcome.replaceChildren(toned("critical", error.message));
   }
   button.disabled = false;
+  if (next) execute(next);
 }
 
 form.addEventListener("submit", (event) => {

@@ -104,3 +104,23 @@ fn numbers_stay_on_one_line() {
         "((range) => (range.selectNodeContents(document.querySelector('#rows td')), range.getClientRects().length))";
     assert_eq!(site.browser.evaluate(&format!("{lines}(new Range())")), 1);
 }
+
+#[test]
+fn large_and_binary_records_are_listed_even_if_a_query_was_running() {
+    let mut site = Site::start(1);
+    site.run(
+        r#"for n in $(seq 10); do printf '\377%s|%0300000d\n' $n 0; done |
+            kcat -b "$KAFKA" -P -t credits -K '|' -X enable.idempotence=true; wait_for 10"#,
+    );
+    site.browser.wait_for("#topics tbody tr", "credits110");
+    site.browser.evaluate(
+        "(document.querySelector('#sql textarea').value = 'SELECT 1', document.querySelector('#sql button').click(),
+            document.querySelector('#topics .action').click())",
+    );
+    site.browser.wait_for("#sql-outcome", "10 rows");
+    assert_eq!(site.browser.text("#rows tr:last-child td:nth-child(4)"), "\\xff3130");
+
+    site.run("weir down --dir data");
+    assert_eq!(super::run(&site.browser, "SELECT 1"), "This console's machine does not answer.");
+    site.browser.wait_for("#topics", "does not answer");
+}
