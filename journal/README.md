@@ -117,6 +117,7 @@ ones to quote.
 | [bugs](bugs/README.md) | every bug that independent checks then found, and what became of it |
 | [checks-after-0-2-0](checks-after-0-2-0.md) | independent tests of 0.2.0 and of its fixes, and what those cost |
 | [a-views-past](a-views-past.md) | a view gets all of its past or is refused: starts in the file, and state that earlier releases left |
+| [watermarks-in-sql](watermarks-in-sql.md) | late records, frontiers, freed windows and their past, `now()`, and other engines' spellings |
 | [staged-upgrades](staged-upgrades.md) | old views serve until the new ones are whole, and an upgrade can be cancelled |
 | [skipping-lost-records](skipping-lost-records.md) | a job skips lost records by a command, and `log_gaps` lists them |
 | [chains-of-upgrades](chains-of-upgrades.md) | random upgrades of jobs in SQL beside PostgreSQL |

@@ -64,7 +64,8 @@ fn plan(PlanRequest { statements, previous, release, drops, version, parts }: Pl
     anyhow::ensure!(
         release == 1 || version >= ClusterVersion::THIRD || !job.needs_version_3()?,
         "this job needs `weir raise-version` first. So does any with a second source of a topic, `start_at`, \
-         `start_offsets`, `compacted`, `inherited`, `timestamps`, METADATA, a rounded time or regexp_extract()"
+         `start_offsets`, `compacted`, `inherited`, `timestamps`, METADATA, WATERMARK, now(), a rounded time or \
+         regexp_extract()"
     );
     job = match &previous {
         Some(previous) if version >= ClusterVersion::THIRD => job.succeeding(previous, parts.as_deref(), &drops)?,

@@ -7,9 +7,10 @@ use weir::ledger::Ledger;
 use weir::topics::Topics;
 use weir::{Key, Pipeline, SideOutput, Stream};
 use weir_engine::{BatchSetup, Maps};
-use weir_views::{Plan, Role};
+use weir_views::{Clock, Plan, Role};
 
 use crate::catch_up::{CatchUp, Part};
+use crate::clocks::JobClocks;
 use crate::copying::Copying;
 use crate::health::{self, Failed};
 use crate::job::Output;
@@ -29,6 +30,7 @@ pub(crate) struct Graph<'a> {
     pub plan: Rc<Plan>,
     pub catch_up: Rc<CatchUp>,
     pub loans: Rc<Loans>,
+    pub clocks: Rc<JobClocks>,
     pub failures: SideOutput<Failed>,
     /// How much input each part with state may gather and net, before it works on that.
     pub buffer_bytes: usize,
@@ -58,6 +60,7 @@ pub(crate) fn lay_out(
         plan: plan.clone(),
         catch_up: catch_up.clone(),
         loans: Rc::default(),
+        clocks: Rc::new(JobClocks::new(pipeline, &plan, &catch_up)),
         failures: pipeline.side_output(),
         buffer_bytes,
         order,
@@ -67,13 +70,20 @@ pub(crate) fn lay_out(
         once_keyed.difference(&keyed_topics(&plan)).for_each(|topic| sightings::remember(&graph, topic));
     }
     let (mut streams, mut sources) = (Vec::new(), BTreeMap::new());
+    let read = |sources: &mut BTreeMap<_, _>, part: usize, topic: &str| {
+        if !sources.contains_key(&part) {
+            sources.extend(source::read(&graph, topic, &rejects));
+        }
+    };
+    if !graph.clocks.is_empty() {
+        plan.sources().for_each(|(part, source)| read(&mut sources, part, &source.topic));
+        graph.clocks.lay_out(pipeline, &ledger, names_of_clocks(&plan, &outputs));
+    }
     for (part, node) in plan.nodes.iter().enumerate() {
         let inputs = Vec::from_iter(node.inputs.iter().map(|&input| branch(&mut streams[input])));
         let changes = match node.role() {
             Role::Source(source) => {
-                if !sources.contains_key(&part) {
-                    sources.extend(source::read(&graph, &source.topic, &rejects));
-                }
+                read(&mut sources, part, &source.topic);
                 sources.remove(&part).expect("it reads that topic")
             }
             Role::Constant(rows) => steps::constant(&graph, part, rows),
@@ -103,7 +113,7 @@ pub(crate) fn lay_out(
         // This puts the view in the stage in which its health is known.
         let sent = sent.merge(branch(&mut judged).flat_map(|_| None));
         let edits = publish::show(
-            (&copying, &graph.loans),
+            (&copying, &graph.loans, &graph.clocks),
             part,
             sent,
             output,
@@ -118,6 +128,16 @@ pub(crate) fn lay_out(
             None => edits.write_to(table::ViewTable::new(&ledger, output)),
         }
     }
+}
+
+/// While an upgrade is staged, a name stands for the source that serves.
+fn names_of_clocks(plan: &Plan, outputs: &[Output]) -> BTreeMap<Clock, String> {
+    let is_shown = plan.needed_by(outputs.iter().filter(|it| !it.is_staged && !it.is_former).map(|it| it.node));
+    let mut sources = Vec::from_iter(plan.sources().map(|(part, _)| part));
+    sources.sort_by_key(|&part| is_shown[part]);
+    let by_name = sources.iter().map(|&part| (plan.nodes[part].owner.clone(), Clock::Watermark(plan.nodes[part].id)));
+    let by_name = BTreeMap::from_iter(by_name.chain([("now()".into(), Clock::Now)]));
+    by_name.into_iter().map(|(name, clock)| (clock, name)).collect()
 }
 
 /// One more stream with all records of `stream`.

@@ -10,9 +10,10 @@ use weir::ledger::{ColumnType, TableSchema};
 use weir_catalog::log::check_topic_name;
 use weir_engine::Waiver;
 use weir_sql::views::{HIDDEN, StoredColumn, StoredView};
-use weir_views::{Plan, Relation, RelationKind, Role};
+use weir_views::{Deadline, Plan, Relation, RelationKind, Role};
 
 use crate::catch_up::{NO_PARTIAL_PAST, whole_parts};
+use crate::clocks::WATERMARKS;
 use crate::order::{Order, keyed_topics};
 use crate::rejects::REJECTS;
 use crate::reserve::{FormerJob, Reserve};
@@ -82,12 +83,14 @@ pub(crate) struct Output {
     pub is_former: bool,
     /// It writes nothing until the upgrade that adds it has switched.
     pub is_staged: bool,
+    /// When it stops counting the copies of a row.
+    pub deadline: Option<Deadline>,
 }
 
 impl Output {
     /// Whether its state has all of its rows. One with a key gets them from the state of some node.
     pub fn holds_its_rows(&self) -> bool {
-        self.view.key.is_none()
+        self.view.key.is_none() && self.deadline.is_none()
     }
 }
 
@@ -333,6 +336,11 @@ fn check_shape(plan: &Plan) -> Result<()> {
             topics.push(&source.topic);
         }
     }
+    let is_taken = plan.relation(WATERMARKS).is_some_and(|it| it.kind == RelationKind::MaterializedView);
+    ensure!(
+        !(is_taken && plan.has_clocks()),
+        "a job with a watermark or now() has a table \"{WATERMARKS}\": rename the view"
+    );
     ensure!(!topics.is_empty(), "the job would read nothing: add a CREATE SOURCE");
     topics.extend(plan.sinks.iter().map(|sink| &sink.topic));
     topics.into_iter().try_for_each(|topic| check_topic_name(topic))?;
@@ -364,6 +372,7 @@ pub(crate) fn outputs(plan: &Plan, mut name_of: impl FnMut(&Relation, &str) -> O
                 first_release: 0,
                 is_former: false,
                 is_staged: false,
+                deadline: relation.deadline.clone(),
             });
         }
     }

@@ -15,11 +15,13 @@
 mod backfill;
 mod backlog;
 mod catch_up;
+mod clocks;
 mod copying;
 mod exchange;
 mod graph;
 mod health;
 mod job;
+mod lateness;
 mod lending;
 mod lineage;
 mod order;

@@ -13,9 +13,10 @@ use weir_dialect::SqlState;
 use weir_engine::{BatchOperator, BatchOutput, Maps};
 use weir_runtime::faults::{planted, reached};
 use weir_sql::views::StoredView;
-use weir_views::{Changes, Failure, Rows};
+use weir_views::{Changes, Deadline, Failure, Rows};
 
 use crate::catch_up::{Batch, CatchUp};
+use crate::clocks::JobClocks;
 use crate::copying::Copying;
 use crate::exchange::{BUCKETS, Inbox, Outbox, Parcel, bucket_of, deliver};
 use crate::graph::Graph;
@@ -27,7 +28,8 @@ use crate::sink;
 /// The ledger holds no longer text.
 const LONGEST_ROW_BYTES: usize = 4 << 20;
 const ROWS_AT_ONCE: usize = 1024;
-/// An entry's name is one of these, and then a change that is held back, or a row whose copies it counts.
+/// An entry's name is one of these, and then a change that is held back, or a row whose copies it counts. With a
+/// deadline, that row comes after its time.
 const HELD: u8 = 0;
 const COPIES: u8 = 1;
 
@@ -125,7 +127,7 @@ impl BatchOperator for Sending {
 
 /// Gives the edits that lead from the view's last answer to its next, at the end of each epoch in which it `has_answer`.
 pub(crate) fn show(
-    (copying, loans): (&Rc<Copying>, &Rc<Loans>),
+    (copying, loans, clocks): (&Rc<Copying>, &Rc<Loans>, &Rc<JobClocks>),
     part: usize,
     sent: Stream<Bytes>,
     output: &Output,
@@ -148,9 +150,13 @@ pub(crate) fn show(
             part,
             match output.holds_its_rows() {
                 true => loans.offer(part, catch_up.parts[part].maps(setup)),
+                false if output.deadline.is_some() => catch_up.parts[part].maps(setup),
                 false => setup.minor_maps(&output.state),
             },
         ),
+        deadline: output.deadline.clone(),
+        clocks: clocks.clone(),
+        freed_before: Vec::new(),
         has_ended_an_epoch: false,
         may_hold_any: !planted("held-changes-are-forgotten"),
     })
@@ -168,6 +174,10 @@ struct Showing {
     buffer: Inbox,
     buffer_bytes: usize,
     maps: Maps<u16>,
+    deadline: Option<Deadline>,
+    clocks: Rc<JobClocks>,
+    /// No count is left of a row with an earlier time.
+    freed_before: Vec<u8>,
     has_ended_an_epoch: bool,
     /// Whether `maps` may have changes that are held back.
     may_hold_any: bool,
@@ -212,11 +222,25 @@ impl BatchOperator for Showing {
         for change in self.take_buffer() {
             self.add_ready(change, &mut ready, output)?;
         }
-        self.emit(&mut ready, output)
+        self.emit(&mut ready, output)?;
+        self.free_final_rows();
+        Ok(())
     }
 }
 
 impl Showing {
+    /// Call this only when nothing is held back.
+    fn free_final_rows(&mut self) {
+        let cut = self.deadline.as_ref().and_then(|it| it.cut(&self.clocks.values().borrow()));
+        let Some(cut) = cut.filter(|cut| *cut > self.freed_before) else { return };
+        let [low, high] = [&self.freed_before, &cut].map(|time| [&[COPIES], &time[..]].concat());
+        let mut sweep = self.maps.sweep(0..BUCKETS, (Bound::Included(&low), Bound::Excluded(&high)));
+        while let Some(entries) = sweep.take_some(&mut self.maps, ROWS_AT_ONCE) {
+            entries.iter().for_each(|(bucket, name, _)| self.maps.set(bucket, name, None));
+        }
+        self.freed_before = cut;
+    }
+
     fn take_buffer(&mut self) -> Vec<(Bytes, i64)> {
         let (buffer, mut netted) = (std::mem::take(&mut self.buffer), Vec::new());
         for of_bucket in
@@ -300,9 +324,13 @@ impl Showing {
             }
         } else {
             let changes = || ready.iter().map(|(it, weight)| (Change(it).bucket(), Change(it).split().1, *weight));
-            changes().for_each(|(bucket, row, _)| self.maps.will_get(&bucket, &[&[COPIES], row].concat()));
-            for (bucket, row, weight) in changes() {
-                let before = add(&mut self.maps, &bucket, &[&[COPIES], row].concat(), weight)?;
+            let times =
+                self.deadline.as_ref().map(|it| it.values(&Changes::from_rows(changes().map(|it| (it.1, 1)), types)));
+            let name =
+                |at: usize, row: &[u8]| [&[COPIES][..], times.as_ref().map_or(&[][..], |it| it.get(at)), row].concat();
+            changes().enumerate().for_each(|(at, (bucket, row, _))| self.maps.will_get(&bucket, &name(at, row)));
+            for (at, (bucket, row, weight)) in changes().enumerate() {
+                let before = add(&mut self.maps, &bucket, &name(at, row), weight)?;
                 ensure!(before + weight >= 0, "by a bug in Weir it is wrong: it deletes a row that it lacks");
                 (before + 1..=before + weight).for_each(|copy| edit(Some((row, copy))));
                 (before + weight + 1..=before).for_each(|copy| edit(Some((row, -copy))));

@@ -1,7 +1,7 @@
-//! Remembers which records a source has dropped as repeats, so that its history lacks just those.
+//! Remembers which records a source has dropped as repeats or as late, so that its history lacks just those.
 //!
 //! Which copy of an id counts depends on which partition was read first. Deciding that again for a new view could
-//! choose another copy than the older views have.
+//! choose another copy than the older views have. Which records of an idle partition are late depends on where epochs ended.
 
 use std::cell::RefCell;
 use std::collections::BTreeMap;

@@ -20,6 +20,7 @@ use weir_runtime::{Host, Moment};
 use crate::backfill::Backfill;
 use crate::backlog::Backlog;
 use crate::catch_up::{CatchUp, Duty};
+use crate::clocks::JobClocks;
 use crate::graph::Graph;
 use crate::progress::{Marks, Progress};
 use crate::source::{Audience, Read};
@@ -48,6 +49,7 @@ struct Sources {
     starts: weir_engine::Offsets,
     /// Where history ends, in a round that has a [`Backfill`].
     ends_of_history: Marks,
+    clocks: Rc<JobClocks>,
 }
 
 impl Sources {
@@ -92,7 +94,8 @@ impl<D> Replayable<D> {
         let (pipeline, name) = (graph.pipeline, &all[0].1.topic);
         let (starts, ends_of_history) =
             (pipeline.starts_of(name), Marks::new(pipeline, format!("the history of {name}")));
-        let sources = Rc::new(Sources { catch_up: graph.catch_up.clone(), all, starts, ends_of_history });
+        let (catch_up, clocks) = (graph.catch_up.clone(), graph.clocks.clone());
+        let sources = Rc::new(Sources { catch_up, all, starts, ends_of_history, clocks });
         let (host, (fingerprints, excused, excused_starts)) = (pipeline.environment().host.clone(), Default::default());
         Replayable { host, topic, backlog, sources, progress, fingerprints, excused, excused_starts }
     }
@@ -382,6 +385,16 @@ impl<D: Decoder<Output = Read>> ReplayingReader<D> {
         }
     }
 
+    fn note_quiet_partitions(&self, unused: usize) {
+        for lateness in self.sources.all.iter().filter_map(|(part, _)| self.sources.clocks.sources.get(part)) {
+            let is_chasing = self.chases() && self.is_replaying(unused);
+            for (partition, offset) in self.offsets(unused) {
+                let reader = self.reader.as_ref().filter(|_| !is_chasing && self.is_at_end(partition, offset));
+                lateness.note(partition, reader.map(|reader| reader.writable_for(partition)));
+            }
+        }
+    }
+
     fn has_backlog(&self, unused: usize) -> bool {
         let backlog = self.backlog.as_ref().filter(|_| self.sources.any(|duty| duty.is_behind));
         backlog.is_some_and(|backlog| backlog.is_unread(&self.offsets(unused)))
@@ -477,6 +490,7 @@ impl<D: Decoder<Output = Read>> Reader<Read> for ReplayingReader<D> {
         self.begin_progress();
         let is_replaying = self.is_replaying(unused);
         self.sources.catch_up.is_replaying[self.sources.first_part()].set(is_replaying || self.has_backlog(unused));
+        self.note_quiet_partitions(unused);
         if let Some(backfill) = self.latest_backfill() {
             return backfill.owed().max(unused);
         }

@@ -124,7 +124,7 @@ impl FormerJob {
             let inputs = || node.inputs.iter().copied();
             let (needs, fed) = match node.role() {
                 Role::Source(source) => (true, topics.contains(&source.topic)),
-                Role::Keyed if own.contains(&name_of(node)) => (false, true),
+                Role::Keyed if own.contains(&name_of(node)) && !node.forgets() => (false, true),
                 _ => (inputs().any(|it| needs_log[it]), inputs().all(|it| is_fed[it])),
             };
             needs_log.push(needs);

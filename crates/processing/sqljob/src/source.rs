@@ -1,7 +1,7 @@
 //! From a topic's records to batches of columns, and `rejects`.
 
 use std::cell::{Cell, RefCell};
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 use std::rc::Rc;
 use std::time::Duration;
@@ -83,6 +83,8 @@ pub(crate) struct Row {
     /// Its source.
     pub part: usize,
     pub about: About,
+    /// Until it is sent on: the time of its watermark's column, and its append time as the log has it, in microseconds.
+    times: (i64, Option<i64>),
 }
 
 #[derive(Clone, Copy, Serialize, Deserialize, Data)]
@@ -105,8 +107,9 @@ pub(crate) fn read(
     let horizons =
         BTreeMap::from_iter(sources.iter().filter_map(|(part, it)| Some((*part, it.dedup.as_ref()?.horizon))));
     let mut rows = decode(graph, topic, &sources).divert_errors(rejects);
-    if !horizons.is_empty() {
-        rows = drop_repeats(graph, topic, horizons, rows);
+    let timed = Vec::from_iter(sources.iter().filter(|(_, it)| it.watermark.is_some()).map(|(part, _)| *part));
+    if !horizons.is_empty() || !timed.is_empty() {
+        rows = drop_some(graph, topic, (horizons, timed), rows, rejects);
     }
     let needs_order = |source: &Source| graph.order != order::Order::Arrival && !source.key.is_empty();
     let parts = |is_placed| Vec::from_iter(sources.iter().filter(|it| needs_order(it.1) == is_placed).map(|it| it.0));
@@ -167,29 +170,69 @@ fn decode(graph: &Graph<'_>, name: &str, sources: &[(usize, &Source)]) -> Stream
     })
 }
 
-/// Each of `horizons` is that of a source of `topic`.
-fn drop_repeats(graph: &Graph<'_>, topic: &str, horizons: BTreeMap<usize, Duration>, rows: Stream<Row>) -> Stream<Row> {
+/// Drops the late records of the `timed` sources of `topic`, and the repeats of those that have `horizons`. History lacks
+/// just the records that were dropped the first time.
+fn drop_some(
+    graph: &Graph<'_>,
+    topic: &str,
+    (horizons, timed): (BTreeMap<usize, Duration>, Vec<usize>),
+    mut rows: Stream<Row>,
+    rejects: &SideOutput<(usize, Reject)>,
+) -> Stream<Row> {
     let ([without_ids, history, repeats], catch_up) =
         ([(); 3].map(|()| graph.pipeline.side_output()), graph.catch_up.clone());
+    let parts = Vec::from_iter(BTreeSet::from_iter(horizons.keys().chain(&timed).copied()));
     let send = |rows: Stream<Row>, what: &str, token: Placing| {
-        let parts = Tagging::of(&Vec::from_iter(horizons.keys().copied()));
+        let parts = Tagging::of(&parts);
         send(graph, rows, &format!("{what} of {topic}"), parts, token, Vec::new())
             .flat_map(move |it| rows_in(&it, parts))
     };
+    if !timed.is_empty() {
+        rows = in_time(graph, topic, rows, rejects).divert_errors(&history);
+    }
+    let sift = |dropped: Stream<Row>| {
+        let others = send(dropped, "offsets", Row::token_of_partition);
+        let mut others = Mixed::of(graph, parts.len(), others.map(|(_, (_, row))| row));
+        Vec::from_iter(parts.iter().map(|&part| repeats::sift(graph, part, topic, others.take(&[part]))))
+    };
+    if horizons.is_empty() {
+        return sift(history.into_stream()).into_iter().fold(rows, Stream::merge);
+    }
     let with_ids = divert(rows, &without_ids, |row| row.id_bytes.is_none());
     let news = divert(with_ids, &history, |row| row.about.is_history);
     // A source that is changed judges all records again, with ids of its own.
     let round = move |row: &Row| Some(catch_up.duty(row.part).id_space());
-    let (all, catch_up) = (horizons.clone(), graph.catch_up.clone());
+    let (all, catch_up) = (horizons, graph.catch_up.clone());
     let horizon = move |row: Option<&Row>| match row {
         Some(row) => all[&row.part],
         None => all.iter().filter(|(part, _)| !catch_up.is_retired(**part)).map(|it| *it.1).max().unwrap_or_default(),
     };
     let first = send(news, "ids", Row::token_of_id).dedup_in_place(topic, round, horizon, &repeats);
-    let others = send(repeats.into_stream().merge(history.into_stream()), "offsets", Row::token_of_partition);
-    let mut others = Mixed::of(graph, horizons.len(), others.map(|(_, (_, row))| row));
-    let counted = Vec::from_iter(horizons.keys().map(|&part| repeats::sift(graph, part, topic, others.take(&[part]))));
+    let counted = sift(repeats.into_stream().merge(history.into_stream()));
     first.map(|(_, row)| row).merge(counted.into_iter().fold(without_ids.into_stream(), Stream::merge))
+}
+
+/// Rejects late records. Those, and the history of sources that have watermarks, are the errors that it gives.
+fn in_time(
+    graph: &Graph<'_>,
+    topic: &str,
+    rows: Stream<Row>,
+    rejects: &SideOutput<(usize, Reject)>,
+) -> Stream<Result<Row, Row>> {
+    let (clocks, topic) = (graph.clocks.clone(), topic.to_owned());
+    let judge = move |row: Row| {
+        let (Row { part, times: (time, appended), .. }, About { partition, offset, is_history, .. }) =
+            (&row, row.about);
+        let verdicts = match clocks.sources.get(part) {
+            Some(_) if is_history && !planted("history-keeps-its-late-records") => (None, Err(row)),
+            Some(it) if !is_history && let Err(reason) = it.judge(partition, *time, *appended, clocks.values()) => {
+                (Some((*part, Reject { topic: topic.clone(), partition, offset, reason })), Err(row))
+            }
+            _ => (None, Ok(row)),
+        };
+        verdicts.0.map(Err).into_iter().chain([Ok(verdicts.1)])
+    };
+    rows.flat_map(judge).divert_errors(rejects)
 }
 
 fn divert(rows: Stream<Row>, to: &SideOutput<Row>, is_diverted: impl Fn(&Row) -> bool + 'static) -> Stream<Row> {
@@ -291,7 +334,7 @@ impl Decoder {
     fn verdict(&self, part: usize, origin: Origin, offset: i64, decoded: Result<Decoded<'_>, String>) -> Verdict {
         let (Origin { partition, appended_ms }, mut room) = (origin, self.room.borrow_mut());
         self.read_bytes.update(|bytes| bytes + decoded.as_ref().map_or(0, |it| it.row.len()));
-        let row = decoded.map(|Decoded { row, id, weight }| {
+        let row = decoded.map(|Decoded { row, id, weight, time }| {
             if room.capacity() < 3 * row.len() {
                 room.reserve(ROOM_BYTES);
             }
@@ -303,7 +346,13 @@ impl Decoder {
             let id_bytes = id.map(|_| room.len());
             room.extend_from_slice(row);
             let about = About { partition, offset, is_history: false, weight, appended_ms };
-            Row { bytes: room.split().freeze(), id_bytes, part, about }
+            Row {
+                bytes: room.split().freeze(),
+                id_bytes,
+                part,
+                about,
+                times: (time, appended_ms.map(|it| it.saturating_mul(1000))),
+            }
         });
         (part, row)
     }
@@ -401,7 +450,7 @@ pub(crate) fn rows_in(parcel: &Bytes, tagging: Tagging) -> Vec<(String, (Option<
             Tagging::Each => postcard::take_from_bytes(message).expect("its sender wrote it"),
         };
         let (about, values): (About, _) = postcard::take_from_bytes(message).expect("its sender wrote it");
-        let row = Row { bytes: parcel.slice_ref(values), id_bytes: None, part, about };
+        let row = Row { bytes: parcel.slice_ref(values), id_bytes: None, part, about, times: (0, None) };
         (str::from_utf8(id).expect("an id is text").to_owned(), (about.appended_ms, row))
     };
     unpack(parcel).map(row).collect()

@@ -7,9 +7,10 @@ use bytes::Bytes;
 use weir::{Stream, Tokenizer};
 use weir_engine::{BatchOperator, BatchOutput, Maps, Names};
 use weir_runtime::faults::{planted, reached};
-use weir_views::{Changes, Entries, Plan, Receiver, Sender};
+use weir_views::{Changes, Entries, Node, Plan, Receiver, Sender};
 
 use crate::catch_up::{Batch, CatchUp};
+use crate::clocks::JobClocks;
 use crate::exchange::{Inbox, Outbox, Parcel, deliver};
 use crate::graph::Graph;
 use crate::health::Failing;
@@ -93,22 +94,54 @@ impl BatchOperator for Stateless {
     }
 }
 
-/// A node with state, and an exchange for each of its inputs.
+/// A node with state.
+///
+/// If that lacks some of its output, its history is made of its inputs'. A twin that frees nothing computes that, and is
+/// emptied when the history is over. A gate needs no twin: it passes all on, and takes back what it still holds.
 pub(crate) fn keyed(graph: &Graph<'_>, part: usize, inputs: Vec<Stream<Batch>>) -> Stream<Batch> {
-    let (node, label) = (&graph.plan.nodes[part], graph.label(part));
+    let node = &graph.plan.nodes[part];
+    if !node.forgets() {
+        return exchanging(graph, (part, node), inputs, false);
+    }
+    let split = |input: Stream<Batch>| {
+        let ((all, copy), catch_up) = (input.tee(), graph.catch_up.clone());
+        let is_wanted = move |it: &Batch| it.is_history && catch_up.duty(part).gives_history;
+        (all, copy.flat_map(move |batch| Some(batch).filter(&is_wanted)))
+    };
+    let (inputs, mut pasts): (Vec<_>, Vec<_>) = inputs.into_iter().map(split).unzip();
+    let past = match node.without_deadlines() {
+        Some(twin) => exchanging(graph, (part, &twin), pasts, true),
+        None => pasts.remove(0),
+    };
+    exchanging(graph, (part, node), inputs, false).merge(past)
+}
+
+/// It has an exchange for each input.
+fn exchanging(
+    graph: &Graph<'_>,
+    (part, node): (usize, &Node),
+    inputs: Vec<Stream<Batch>>,
+    is_twin: bool,
+) -> Stream<Batch> {
+    let (label, own) = (graph.label(part) + if is_twin { ", history" } else { "" }, &graph.catch_up.parts[part]);
     let inputs = inputs.into_iter().enumerate().map(|(input, stream)| {
         let parcels = stream.process_batches(&format!("{label}, input {}", input + 1), |setup| Sending {
             sender: node.sender(input),
+            is_twin,
             outbox: Outbox::new(graph.pipeline),
             catch_up: graph.catch_up.clone(),
             failing: Failing::new(graph, setup, part),
         });
         deliver(parcels).map(move |(_, parcel)| (input, parcel))
     });
+    let frees = node.without_deadlines().is_some();
+    let upstream = if frees { graph.plan.needed_by([part]) } else { Vec::new() };
     inputs.reduce(Stream::merge).expect("it has an input").process_batches(&label, |setup| Receiving {
         receiver: node.receiver(),
+        is_twin,
+        upstream: (0..upstream.len()).filter(|&it| upstream[it]).collect(),
         state: State {
-            maps: graph.catch_up.parts[part].maps(setup),
+            maps: if is_twin { setup.minor_maps(&format!("history of {}", own.name)) } else { own.maps(setup) },
             batch_rows: graph.batch_rows(),
             key: Vec::new(),
             value: Vec::new(),
@@ -117,12 +150,15 @@ pub(crate) fn keyed(graph: &Graph<'_>, part: usize, inputs: Vec<Stream<Batch>>) 
         tokenizer: graph.pipeline.environment().meta.tokenizer(),
         buffer_bytes: graph.buffer_bytes,
         catch_up: graph.catch_up.clone(),
+        clocks: graph.clocks.clone(),
         failing: Failing::new(graph, setup, part),
     })
 }
 
 struct Sending {
     sender: Sender,
+    /// It takes only history, whose failures were counted the first time.
+    is_twin: bool,
     outbox: Outbox,
     catch_up: Rc<CatchUp>,
     failing: Failing,
@@ -131,14 +167,14 @@ struct Sending {
 impl Sending {
     /// With no `changes`, sends all that the sender holds.
     fn send(&mut self, changes: Option<Changes>, output: &BatchOutput<Parcel>) {
-        let Sending { sender, outbox, failing, .. } = self;
+        let Sending { sender, is_twin, outbox, failing, .. } = self;
         let mut send = |key: &[u8], message: &[u8]| outbox.add(outbox.tokenizer.bytes(key), key, message, output);
         match changes {
             Some(changes) => sender.push(&changes, &mut failing.rows, &mut send),
             None => sender.flush(&mut send),
         }
         outbox.send_all(output);
-        failing.report();
+        if *is_twin { failing.rows.clear() } else { failing.report() }
     }
 }
 
@@ -147,7 +183,12 @@ impl BatchOperator for Sending {
     type Output = Parcel;
 
     fn process(&mut self, batches: Vec<Batch>, output: &BatchOutput<Parcel>) -> Result<()> {
-        self.catch_up.news(self.failing.part, batches).for_each(|changes| self.send(Some(changes), output));
+        match self.is_twin {
+            true => batches.into_iter().for_each(|batch| self.send(Some(batch.changes), output)),
+            false => {
+                self.catch_up.news(self.failing.part, batches).for_each(|changes| self.send(Some(changes), output))
+            }
+        }
         Ok(())
     }
 
@@ -159,11 +200,15 @@ impl BatchOperator for Sending {
 
 struct Receiving {
     receiver: Receiver,
+    is_twin: bool,
+    /// If it frees state: all nodes that it reads, and itself.
+    upstream: Vec<usize>,
     state: State,
     inbox: Inbox,
     tokenizer: Tokenizer,
     buffer_bytes: usize,
     catch_up: Rc<CatchUp>,
+    clocks: Rc<JobClocks>,
     failing: Failing,
 }
 
@@ -174,13 +219,23 @@ impl BatchOperator for Receiving {
     /// History goes first, so that no part hears of a deletion before it has the row.
     fn start(&mut self, output: &BatchOutput<Batch>) -> Result<()> {
         let duty = self.catch_up.duty(self.failing.part);
+        if self.is_twin {
+            if self.catch_up.opens_round() || !duty.gives_history {
+                self.state.maps.clear();
+            }
+            return Ok(());
+        }
         if duty.is_new && !planted("retired-part-comes-back-with-its-state") {
             self.state.maps.clear();
         }
         if duty.is_new && self.state.maps.owns(&Vec::new()) {
             self.receiver.begin();
         }
-        if duty.gives_history && !planted("state-gives-no-history") {
+        if duty.gives_history
+            && self.catch_up.opens_round()
+            && self.upstream.is_empty()
+            && !planted("state-gives-no-history")
+        {
             let mut all = self.state.maps.keys();
             while let Some(keys) = all.take_some()? {
                 self.receiver.restate(&keys, &mut self.state, &mut emit_to(output, true));
@@ -194,18 +249,36 @@ impl BatchOperator for Receiving {
             self.inbox.add(input, parcel);
             if self.inbox.bytes > self.buffer_bytes {
                 reached("operator-gets-an-epoch-in-pieces");
-                self.end_epoch(output)?;
+                self.work_off(output);
             }
         }
         Ok(())
     }
 
-    /// State lies in the order of its tokens. Going through it in that order reads each block once, however small the cache is.
     fn end_epoch(&mut self, output: &BatchOutput<Batch>) -> Result<()> {
-        if self.catch_up.is_retired(self.failing.part) {
+        if self.catch_up.is_retired(self.failing.part) || self.is_twin && self.catch_up.is_over() {
             self.state.maps.clear();
             return Ok(());
         }
+        self.work_off(output);
+        if !self.may_get_history() {
+            let clocks = self.clocks.values().borrow().clone();
+            self.receiver.advance(&clocks, &mut self.state, &mut emit_to(output, false));
+        }
+        Ok(())
+    }
+}
+
+impl Receiving {
+    /// Whether it frees state, and rows may yet come that are below the watermarks. A new source's never are.
+    fn may_get_history(&self) -> bool {
+        let is_behind = |part: &usize| self.catch_up.duty(*part).is_behind;
+        let is_catching_up = is_behind(&self.failing.part) && !self.catch_up.is_over();
+        is_catching_up && !self.upstream.iter().all(is_behind) && !planted("state-is-freed-during-a-backfill")
+    }
+
+    /// State lies in the order of its tokens. Going through it in that order reads each block once, however small the cache is.
+    fn work_off(&mut self, output: &BatchOutput<Batch>) {
         let (inbox, mut keys) = (std::mem::take(&mut self.inbox), 0);
         for of_key in inbox.sorted(|key| self.tokenizer.bytes(key).0).chunk_by(|one, other| one.0 == other.0) {
             of_key
@@ -217,14 +290,11 @@ impl BatchOperator for Receiving {
             }
         }
         self.apply(output);
-        Ok(())
     }
-}
 
-impl Receiving {
     fn apply(&mut self, output: &BatchOutput<Batch>) {
-        self.receiver.apply(&mut self.state, &mut self.failing.rows, &mut emit_to(output, false));
-        self.failing.report();
+        self.receiver.apply(&mut self.state, &mut self.failing.rows, &mut emit_to(output, self.is_twin));
+        if self.is_twin { self.failing.rows.clear() } else { self.failing.report() }
     }
 }
 
@@ -269,6 +339,10 @@ impl Entries for State {
 
     fn will_scan(&mut self, key: &[u8], names: Names<'_>, backward: bool, most: usize) {
         self.maps.will_scan(copied(key, &mut self.key), names, backward, most);
+    }
+
+    fn owns(&mut self, key: &[u8]) -> bool {
+        self.maps.owns(copied(key, &mut self.key))
     }
 
     fn batch_rows(&self) -> usize {

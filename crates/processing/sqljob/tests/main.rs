@@ -22,3 +22,4 @@ mod stories;
 mod storm;
 mod trial;
 mod way_back;
+mod windows;

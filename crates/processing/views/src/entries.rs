@@ -26,6 +26,11 @@ pub trait Entries {
     /// The same for a [`scan`](Self::scan).
     fn will_scan(&mut self, _key: &[u8], _names: Names<'_>, _backward: bool, _most: usize) {}
 
+    /// Whether `key` lies on this worker.
+    fn owns(&mut self, _key: &[u8]) -> bool {
+        true
+    }
+
     /// How many rows an operator works on at a time.
     fn batch_rows(&self) -> usize {
         2048

@@ -4,10 +4,12 @@ use std::fmt::Write;
 
 use weir_dialect::{Formula, quote_identifier};
 
-use crate::operators::{Aggregate, Function, Join, Numbering, Operator, Rank};
-use crate::plan::{Node, Plan, Relation, RelationKind, Source, Start};
+use crate::clocks::Deadline;
+use crate::operators::{Aggregate, Function, Gate, Join, Numbering, Operator, Rank};
+use crate::plan::{Node, Plan, Relation, RelationKind, Source, Start, Watermark};
 
 const LONGEST_NAME: usize = 60;
+const NEVER_DELETED: &str = "Its source never deletes a record, and no watermark closes this key";
 
 /// What is said of one node.
 #[derive(Clone, Default)]
@@ -73,8 +75,10 @@ impl Plan {
                 Some(key) => format!("one row for each {}", tuple(&picked(&names, key))),
             };
             _ = writeln!(text, "  {name} ({}) from {}: {key}", names.join(", "), described[view.node].label);
-            if let (None, Some(growth)) = (&view.key, &described[view.node].growth) {
-                let advice = "A view with a key keeps no counts";
+            if let (None, Some(growth)) = (&view.key, &described[view.node].growth)
+                && view.deadline.is_none()
+            {
+                let advice = "Give it a key, or select a time that has a watermark";
                 _ = writeln!(unbounded, "  {name} counts the copies of each row, which grows with {growth}. {advice}.");
             }
             let is_needed = self.needed_by([view.node]);
@@ -141,7 +145,8 @@ fn describe(node: &Node, inputs: &[&Described]) -> Described {
             step: format!("unite {}", Vec::from_iter(inputs.iter().map(|it| &*it.label)).join(", ")),
             ..same
         },
-        Operator::Join(join) => describe_join(join, inputs, same),
+        Operator::Gate(gate) => describe_gate(*gate, &node.deadlines, same),
+        Operator::Join(join) => describe_join(join, &node.deadlines, inputs, same),
         Operator::Threshold(threshold) => {
             let [value, bound] = [0, 1].map(|side| threshold.values[side].describe(&inputs[side].names));
             let sign =
@@ -153,8 +158,35 @@ fn describe(node: &Node, inputs: &[&Described]) -> Described {
                 ..same
             }
         }
-        Operator::Aggregate(aggregate) => describe_aggregate(aggregate, same),
-        Operator::Rank(rank) => describe_rank(rank, same),
+        Operator::Aggregate(aggregate) => {
+            freeing(node, &all(aggregate.keys(), names), describe_aggregate(aggregate, same))
+        }
+        Operator::Rank(rank) => freeing(node, &all(rank.partition(), names), describe_rank(rank, same)),
+    }
+}
+
+/// Adds what a `node` that is partitioned by these `keys` frees.
+fn freeing(node: &Node, keys: &[String], mut described: Described) -> Described {
+    if let Some((deadline, keeps)) = node.deadlines.last().zip(described.keeps.as_mut()) {
+        _ = write!(keeps, ", until the watermark closes {}", deadline.value.describe(keys));
+        described.unbounded = None;
+    }
+    described
+}
+
+fn describe_gate(gate: Gate, deadlines: &[Deadline], input: Described) -> Described {
+    let Deadline { value, frontier, is_inclusive, .. } = &deadlines[0];
+    let sign = [[">=", ">"], ["<", "<="]][usize::from(gate == Gate::Opens)][usize::from(*is_inclusive)];
+    let step = match deadlines[0].reads_now() {
+        true => {
+            let (value, bound) = (value.describe(&input.names), frontier.0[0].1.describe(&["now()".into()]));
+            format!("filter {} by {value} {sign} {bound}", input.label)
+        }
+        false => format!("take the rows of {} that are final", input.label),
+    };
+    match gate {
+        Gate::Opens => Described { step, keeps: Some("each row until it passes".into()), ..input },
+        Gate::Closes => Described { step, keeps: Some("each row while it passes".into()), growth: None, ..input },
     }
 }
 
@@ -170,10 +202,19 @@ fn describe_source(source: &Source, name: &str) -> Described {
     let mut step = format!("read the topic {}", source.topic);
     source.start.iter().map(Start::option).for_each(|(name, value)| _ = write!(step, ", with {name} = '{value}'"));
     step += if source.allows_compaction { ", but for what compaction has removed" } else { "" };
+    if let Some(Watermark { column, delay, idle_after }) = source.watermark {
+        _ = write!(
+            step,
+            ", with a watermark {} s behind {}, which a partition without records holds ",
+            delay as f64 / 1e6,
+            names[column]
+        );
+        step += &idle_after.map_or("for ever".into(), |it| format!("for {} s", it.as_secs_f64()));
+    }
     Described { step, names, keeps, growth, ..Default::default() }
 }
 
-fn describe_join(join: &Join, inputs: &[&Described], same: Described) -> Described {
+fn describe_join(join: &Join, deadlines: &[Deadline], inputs: &[&Described], same: Described) -> Described {
     let kind = [["", "right "], ["left ", "full "]][usize::from(join.pads[0])][usize::from(join.pads[1])];
     let [left, right] = [0, 1].map(|side| all(&join.keys[side], &inputs[side].names));
     let names = [&inputs[0].names[..], &inputs[1].names].concat();
@@ -184,8 +225,14 @@ fn describe_join(join: &Join, inputs: &[&Described], same: Described) -> Describ
     join.condition.iter().for_each(|condition| _ = write!(step, " where {}", condition.describe(&names)));
     let place =
         if left.is_empty() { ", on one worker. With no key, each change meets all rows of the other side" } else { "" };
-    let unbounded = same.growth.clone().map(|it| (it, "A coarser GROUP BY before the join keeps less"));
-    Described { step, names, keeps: Some(format!("the rows of both sides{place}")), unbounded, ..same }
+    let deadline =
+        |side: usize| deadlines.iter().find(|it| it.input == side).map(|it| it.value.describe(&inputs[side].names));
+    let until =
+        |side: usize| Some(format!(", those of {} until the watermark passes {}", inputs[side].label, deadline(side)?));
+    let keeps = format!("the rows of both sides{}{place}", String::from_iter((0..2).filter_map(until)));
+    let growth = (0..2).filter(|&side| deadline(side).is_none()).find_map(|side| inputs[side].growth.clone());
+    let advice = "A coarser GROUP BY before the join keeps less, and so does a range of times that have watermarks";
+    Described { step, names, keeps: Some(keeps), unbounded: growth.map(|it| (it, advice)), ..same }
 }
 
 fn describe_aggregate(aggregate: &Aggregate, input: Described) -> Described {
@@ -221,7 +268,7 @@ fn describe_aggregate(aggregate: &Aggregate, input: Described) -> Described {
     }
     let growth = growth_by(&keys, &input);
     let unbounded = match bags.is_empty() {
-        true => growth.clone().map(|it| (it, "Its source never deletes a record")),
+        true => growth.clone().map(|it| (it, NEVER_DELETED)),
         false => input.growth.map(|it| (it, "Leave DISTINCT, min and max to the query that reads the view")),
     };
     Described { step, names: [keys, calls].concat(), keeps: Some(keeps), growth, unbounded, label: input.label }
@@ -243,7 +290,7 @@ fn describe_rank(rank: &Rank, mut input: Described) -> Described {
     }
     let growth = growth_by(partition, &input);
     let (keeps, unbounded) = match rank.input_only_adds {
-        true => ("those rows", growth.clone().map(|it| (it, "Its source never deletes a record"))),
+        true => ("those rows", growth.clone().map(|it| (it, NEVER_DELETED))),
         false => (
             "all rows, in order",
             input.growth.map(|it| (it, "Use ORDER BY and LIMIT in the query that reads the view")),

@@ -9,6 +9,7 @@
 
 mod bag;
 mod changes;
+mod clocks;
 mod decoder;
 mod entries;
 mod explain;
@@ -24,11 +25,14 @@ mod rows;
 mod runner;
 
 pub use self::changes::Changes;
+pub use self::clocks::{Clock, Clocks, Deadline};
 pub use self::decoder::{Coordinates, Decoded, Decoder, Rules};
 pub use self::entries::{Entries, Names};
 pub use self::failures::{Failure, Failures};
 pub use self::operators::{Receiver, Role, Sender};
-pub use self::plan::{Dedup, Node, Plan, Provenance, Relation, RelationKind, Sink, Source, SourceColumn, Start};
+pub use self::plan::{
+    Dedup, Node, Plan, Provenance, Relation, RelationKind, Sink, Source, SourceColumn, Start, Watermark,
+};
 pub use self::position::Position;
 pub use self::rows::Rows;
 pub use self::runner::{Message, Runner};

@@ -15,9 +15,11 @@ impl Plan {
             let own = match &*node.operator {
                 Operator::Source(source) => source.columns.iter().map(|column| !column.not_null).collect(),
                 Operator::Constant { .. } => vec![true; columns.len()],
-                Operator::Inherited(_) | Operator::Latest(_) | Operator::Filter(_) | Operator::Threshold(_) => {
-                    input(0).clone()
-                }
+                Operator::Gate(_)
+                | Operator::Inherited(_)
+                | Operator::Latest(_)
+                | Operator::Filter(_)
+                | Operator::Threshold(_) => input(0).clone(),
                 Operator::Rank(_) => [input(0), &[false][..]].concat(),
                 Operator::Project(values) => values.iter().map(of).collect(),
                 Operator::Union => columns.map(|column| node.inputs.iter().any(|&it| all[it][column])).collect(),

@@ -12,6 +12,7 @@ use serde::{Deserialize, Deserializer, Serialize, Serializer};
 use siphasher::sip128::SipHasher24;
 use weir_dialect::{Result, SqlState, StoredType};
 
+use crate::clocks::Deadline;
 use crate::decoder::Metadata;
 use crate::operators::{Operator, Role};
 
@@ -63,6 +64,9 @@ pub struct Node {
     #[serde(serialize_with = "put_types", deserialize_with = "take_types")]
     pub types: Vec<DataType>,
     pub(crate) operator: Arc<Operator>,
+    /// When its keys or rows are due. They are a part of its id, so a node has always freed the same state, or none.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub(crate) deadlines: Vec<Deadline>,
 }
 
 /// A source or a view.
@@ -90,6 +94,9 @@ pub struct Relation {
     /// If `ALTER` has marked it: the position of the node that [inherits](Node::inherits_from) its rows.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub inherited: Option<usize>,
+    /// If it is a materialized view without a key: when a row is final, so that its copies need no longer be counted.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub deadline: Option<Deadline>,
 }
 
 impl Relation {
@@ -151,6 +158,20 @@ pub struct Source {
     /// If a time may be a number: so many microseconds after 1970 are its unit.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub time_unit: Option<i64>,
+    /// Which of its records are late.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub watermark: Option<Watermark>,
+}
+
+/// `WATERMARK FOR`, and the option `idle_after`.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub struct Watermark {
+    /// The position of its column.
+    pub column: usize,
+    /// By how many microseconds a record may be behind the earlier ones of its partition.
+    pub delay: i64,
+    /// For how long a partition without records holds the watermark back, unless that is for ever.
+    pub idle_after: Option<Duration>,
 }
 
 /// The options `start_at` and `start_offsets`.
@@ -215,7 +236,18 @@ impl Plan {
         let fits_first = self.sources().all(|(_, source)| is_plain(source) && topics.insert(&source.topic));
         let inherits = self.nodes.iter().any(|node| node.inherits_from().is_some());
         let has_new_kernel = String::from_utf8_lossy(&json(&self.nodes)).contains(r#"{"Call":["regexp_extract""#);
-        self.format = if fits_first && !inherits && !has_new_kernel { FORMAT } else { SECOND_FORMAT };
+        self.format =
+            if fits_first && !inherits && !has_new_kernel && !self.has_clocks() { FORMAT } else { SECOND_FORMAT };
+    }
+
+    /// Whether a view compares a value with `now()`.
+    pub fn reads_now(&self) -> bool {
+        self.nodes.iter().flat_map(|node| &node.deadlines).any(Deadline::reads_now)
+    }
+
+    /// Whether its epochs depend on any [`Clock`](crate::Clock).
+    pub fn has_clocks(&self) -> bool {
+        self.reads_now() || self.sources().any(|(_, source)| source.watermark.is_some())
     }
 
     /// Whether 0.3.0 could not run it.
@@ -267,7 +299,7 @@ impl Plan {
         while let Some(node) = pending.pop_last().map(|position| &self.nodes[position]) {
             match node.role() {
                 Role::Source(_) => return true,
-                Role::Keyed if are_filled(node) => {}
+                Role::Keyed if are_filled(node) && !node.forgets() => {}
                 _ => pending.extend(&node.inputs),
             }
         }

@@ -5,6 +5,7 @@ use std::collections::BTreeMap;
 use datafusion::arrow::datatypes::DataType;
 
 use crate::changes::Changes;
+use crate::clocks::Clocks;
 use crate::entries::{Entries, Names};
 use crate::failures::{Failure, Failures};
 use crate::net::Net;
@@ -13,6 +14,8 @@ use crate::plan::{Node, Plan, RelationKind};
 
 /// A plan, and the state of its operators.
 pub struct Runner {
+    /// For the next epoch. None may go back.
+    pub clocks: Clocks,
     plan: Plan,
     states: Vec<Memory>,
     /// Each node's, by their encoding, with their counts.
@@ -33,7 +36,7 @@ impl Runner {
     pub fn with_sizes(plan: Plan, batch_rows: usize, inline_bytes: usize) -> Self {
         let memory = |_| Memory { by_key: BTreeMap::new(), accesses: 0, batch_rows, inline_bytes };
         let (states, failures) = (plan.nodes.iter().map(memory).collect(), vec![BTreeMap::new(); plan.nodes.len()]);
-        Self { plan, states, failures, is_first_epoch: true }
+        Self { clocks: Clocks::new(), plan, states, failures, is_first_epoch: true }
     }
 
     /// What it runs.
@@ -79,6 +82,7 @@ impl Runner {
                         piece.iter().for_each(|(input, key, message)| receiver.receive(*input, key, message));
                         receiver.apply(entries, &mut failures, &mut |batch| output.push(batch));
                     }
+                    receiver.advance(&self.clocks, entries, &mut |batch| output.push(batch));
                 }
             }
             for (failure, weight) in failures {
@@ -107,6 +111,7 @@ impl Runner {
         let (node, mut output) = (self.plan.nodes[position].clone(), Vec::new());
         match node.role() {
             Role::Source(_) => return None,
+            Role::Keyed if node.forgets() => return None,
             Role::Constant(rows) => output.push(rows.clone()),
             Role::Stateless => {
                 for &input in &node.inputs {

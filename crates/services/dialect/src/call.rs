@@ -20,6 +20,9 @@ pub(crate) const RANDOM: &str = "random";
 /// The name of the calls of the catalog's functions that do so, or that have an effect.
 pub(crate) const VOLATILE: &str = "volatile";
 
+/// The name of the call that stands for the time in a job's view. It has no value: whoever runs the plan replaces it.
+pub const NOW: &str = "now";
+
 /// A constant of any type. Use it, and not `lit`, wherever the value may be a time.
 ///
 /// DataFusion takes a `timestamp` for the equal `timestamptz`, and so all that is computed from them. It does compare
@@ -92,7 +95,7 @@ fn value_of_call(expr: &Expr) -> Option<ScalarValue> {
 
 fn evaluate_call(expr: &Expr) -> Option<Result<ScalarValue>> {
     let Expr::ScalarFunction(function) = expr else { return None };
-    let call = function.func.inner().downcast_ref::<Call>().filter(|call| !call.is_volatile())?;
+    let call = function.func.inner().downcast_ref::<Call>().filter(|it| !it.is_volatile() && it.name != NOW)?;
     let arguments = function.args.iter().map(|argument| argument.as_literal()?.to_array().ok());
     let result = (call.kernel)(&arguments.collect::<Option<Vec<_>>>()?, 1, &call.result);
     Some(result.and_then(|array| Ok(ScalarValue::try_from_array(&array, 0)?)))

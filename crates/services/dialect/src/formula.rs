@@ -2,6 +2,8 @@
 //!
 //! A formula names each kernel, and finds it by that name and its types. So those names are a stored format.
 
+mod times;
+
 use std::sync::Arc;
 
 use datafusion::arrow::array::{ArrayRef, AsArray, RecordBatch, RecordBatchOptions, StringArray};

@@ -36,6 +36,7 @@ pub use self::aggregate::is_distinct;
 pub use self::array::Items;
 pub use self::binder::{Bound, Context, bind, native_type, value_of_only_row};
 pub use self::binder::{kept_plan, recursive_plans};
+pub use self::call::NOW;
 pub use self::catalog::{Catalog, CatalogFunction, Found, Stability};
 pub use self::error::{Result, SqlError, SqlState};
 pub use self::execution::{Limits, MOST_KEYS, Part, Room, Source, scan};

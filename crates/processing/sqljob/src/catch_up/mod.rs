@@ -4,6 +4,7 @@
 //! a new part are new. Those are *behind* until they have had each kept input's *history*: all of its rows as of the upgrade.
 //! A node with state gives that from its state, in the first epoch. A source reads its topic again, over any number of
 //! epochs. A node without state passes history on, unless a view has all of its rows and [lends](crate::lending) them.
+//! A node that frees state never gives history from what is left: it [computes it again](crate::steps) from that of its inputs.
 //!
 //! A view and its sinks must have one past. So where an earlier release has let a topic lack records, a new one of them is
 //! [copied](crate::copying) from one that is kept.
@@ -71,10 +72,17 @@ pub(crate) struct Part {
 
 #[derive(PartialEq)]
 enum Kind {
-    Source { topic: String },
+    Source {
+        topic: String,
+    },
+    /// Its history is made of that of its inputs. So is that of a node whose state lacks some of its output.
     Stateless,
     Stateful,
-    Output { label: String, view: String, table: String },
+    Output {
+        label: String,
+        view: String,
+        table: String,
+    },
 }
 
 pub(crate) struct CatchUp {
@@ -148,6 +156,7 @@ impl CatchUp {
             kind: match node.role() {
                 Role::Source(source) => Kind::Source { topic: source.topic.clone() },
                 Role::Stateless => Kind::Stateless,
+                Role::Keyed if node.forgets() => Kind::Stateless,
                 Role::Constant(_) | Role::Keyed => Kind::Stateful,
             },
         });

@@ -23,7 +23,7 @@ pub use self::metadata::Coordinates;
 pub(crate) use self::metadata::{METADATA, Metadata};
 use self::values::Column;
 use crate::plan::Source;
-use crate::rows::NULL;
+use crate::rows::{NULL, take_integer};
 
 /// A record is rejected if its `jsonb` values grow by more than this, as `1e1999` does to 2,000 digits.
 const MOST_GROWTH_BYTES: usize = 4 << 20;
@@ -48,6 +48,7 @@ pub struct Decoder {
     id: Vec<u8>,
     growth: Option<Rc<Cell<usize>>>,
     at: Coordinates,
+    time_column: Option<usize>,
 }
 
 /// A record that fits its source.
@@ -59,6 +60,8 @@ pub struct Decoded<'a> {
     pub id: Option<&'a [u8]>,
     /// 1, or -1 if it deletes the row of its key. Its other columns are then `NULL`.
     pub weight: i64,
+    /// The value of its watermark's column in microseconds, or else 0.
+    pub time: i64,
 }
 
 /// Where the records of one shape have a source's columns.
@@ -80,6 +83,7 @@ impl Source {
             starts: vec![0; self.columns.len() + 1],
             id: Vec::new(),
             growth: None,
+            time_column: self.watermark.map(|it| it.column),
             at: Coordinates::default(),
         }
     }
@@ -224,7 +228,8 @@ impl Decoder {
                 Some(&self.id[..])
             }
         };
-        Decoded { row: &self.row, id, weight }
+        let time = self.time_column.map_or(0, |column| take_integer(&mut value(&column)));
+        Decoded { row: &self.row, id, weight, time }
     }
 }
 

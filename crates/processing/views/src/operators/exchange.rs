@@ -7,16 +7,19 @@ use std::mem::take;
 
 use weir_runtime::faults::planted;
 
+use super::expiry::Expiry;
 use super::latest::{self, Latest};
 use super::partials::Partials;
-use super::{Operator, Output, Send, Step};
+use super::timers::{Bucketed, bucket_of};
+use super::{Gate, Operator, Output, Send, Step};
 use crate::changes::Changes;
+use crate::clocks::Clocks;
 use crate::entries::Entries;
 use crate::expressions::evaluate;
 use crate::failures::Failures;
 use crate::net::Net;
 use crate::plan::Node;
-use crate::rows::{put_integer, take_integer};
+use crate::rows::{put_integer, put_sized, take_integer, take_sized};
 
 /// A sender holds back about this much, which stays in the processor's cache.
 const HELD_BYTES: usize = 1 << 20;
@@ -35,6 +38,7 @@ pub struct Receiver {
     nets: [Net; 2],
     partials: Partials,
     latest: Latest,
+    expiry: Option<Expiry>,
 }
 
 impl Node {
@@ -50,6 +54,7 @@ impl Node {
             nets: Default::default(),
             partials: Partials::default(),
             latest: Latest::default(),
+            expiry: Expiry::of(self),
         }
     }
 }
@@ -64,6 +69,7 @@ impl Sender {
             Operator::Join(join) => &join.keys[self.input],
             Operator::Threshold(threshold) => &threshold.values[self.input..=self.input],
             Operator::Rank(rank) => &rank.keys,
+            Operator::Gate(_) => &[],
             _ => unreachable!("the node is not keyed"),
         };
         for piece in evaluate(formulas, input, failures) {
@@ -72,7 +78,13 @@ impl Sender {
                 Operator::Join(join) => join.route(self.input, input, piece, &mut self.net),
                 Operator::Threshold(threshold) => threshold.route(self.input, input, piece, &mut self.net),
                 Operator::Rank(rank) => rank.route(input, piece, &mut self.net),
-                _ => unreachable!("it has formulas"),
+                _ => {
+                    let rows = input.take(&piece.0);
+                    rows.encode()
+                        .iter()
+                        .zip(&rows.weights)
+                        .for_each(|(row, it)| self.net.add(&bucket_of(row), &[row], *it));
+                }
             }
             if self.net.bytes() + self.partials.bytes() > HELD_BYTES {
                 self.flush(send);
@@ -82,6 +94,19 @@ impl Sender {
 
     /// Sends all that it has held back. That must be done before each barrier.
     pub fn flush(&mut self, send: &mut Send<'_>) {
+        if self.node.deadlines.is_empty() {
+            return self.send_all(send);
+        }
+        let mut whole = Vec::new();
+        self.send_all(&mut |key, message| {
+            whole.clear();
+            put_sized(&mut whole, key);
+            whole.extend_from_slice(message);
+            send(&bucket_of(key), &whole);
+        });
+    }
+
+    fn send_all(&mut self, send: &mut Send<'_>) {
         if !planted("views-partial-sums-miss-the-barrier") || self.partials.bytes() > 512 {
             take(&mut self.partials).send(send);
         }
@@ -107,6 +132,7 @@ impl Receiver {
 
     /// Takes what a sender of the input with this number has sent. It touches no state.
     pub fn receive(&mut self, input: usize, key: &[u8], mut message: &[u8]) {
+        let key = if self.expiry.is_some() { take_sized(&mut message) } else { key };
         match &*self.node.operator {
             Operator::Latest(_) => self.latest.receive(key, message),
             Operator::Aggregate(aggregate) => self.partials.receive(aggregate, key, message),
@@ -125,9 +151,18 @@ impl Receiver {
     /// Applies what it has gathered, and emits the changes of its output. That must be done before each barrier, and may
     /// be done at any other time.
     pub fn apply(&mut self, entries: &mut dyn Entries, failures: &mut Failures, emit: &mut dyn FnMut(Changes)) {
+        let (nets, mut bucketed) = (take(&mut self.nets), None);
+        let entries: &mut dyn Entries = match &mut self.expiry {
+            Some(expiry) => {
+                expiry.note(&nets, self.partials.keys.rows.iter(), entries);
+                bucketed.insert(Bucketed { buckets: entries })
+            }
+            None => entries,
+        };
         let step = &mut Step { output: Output::new(&self.node.types, entries.batch_rows(), emit), entries, failures };
-        let nets = take(&mut self.nets);
         match &*self.node.operator {
+            Operator::Gate(Gate::Opens) => {}
+            Operator::Gate(Gate::Closes) => nets[0].iter().for_each(|row| step.output.push(&[row.item], row.weight)),
             Operator::Latest(key) => take(&mut self.latest).apply(&self.node, key, step),
             Operator::Aggregate(aggregate) => aggregate.apply(take(&mut self.partials), step),
             Operator::Join(join) => join.apply(&nets, step),
@@ -138,12 +173,23 @@ impl Receiver {
         step.output.flush();
     }
 
+    /// Frees or emits what is due by `clocks`. Call it at the end of each epoch, after [`Receiver::apply`].
+    pub fn advance(&mut self, clocks: &Clocks, entries: &mut dyn Entries, emit: &mut dyn FnMut(Changes)) {
+        let output = &mut Output::new(&self.node.types, entries.batch_rows(), emit);
+        self.expiry.iter_mut().for_each(|expiry| expiry.advance(clocks, entries, output));
+        output.flush();
+    }
+
     /// Emits the node's whole output for `keys`, but for rows that fail. It changes no state.
+    ///
+    /// One that [forgets](Node::forgets) emits what to add to the output of the node [without deadlines](Node::without_deadlines),
+    /// or else to its input.
     pub fn restate(&mut self, keys: &[Vec<u8>], entries: &mut dyn Entries, emit: &mut dyn FnMut(Changes)) {
         let (batch_rows, failures) = (entries.batch_rows(), &mut Failures::new());
         let step = &mut Step { output: Output::new(&self.node.types, batch_rows, emit), entries, failures };
         for keys in keys.chunks(batch_rows) {
             match &*self.node.operator {
+                _ if let Some(expiry) = &self.expiry => expiry.restate(keys, step.entries, &mut step.output),
                 Operator::Latest(_) => latest::restate(keys, step),
                 Operator::Aggregate(aggregate) => aggregate.restate(keys, step),
                 Operator::Join(join) => join.restate(keys, step),

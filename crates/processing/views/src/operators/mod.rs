@@ -6,12 +6,14 @@
 
 mod aggregate;
 mod exchange;
+mod expiry;
 mod join;
 mod latest;
 mod output;
 mod partials;
 mod rank;
 mod threshold;
+mod timers;
 mod total;
 
 use std::sync::OnceLock;
@@ -21,6 +23,7 @@ use weir_dialect::Formula;
 
 pub(crate) use self::aggregate::{Aggregate, Call, Function};
 pub use self::exchange::{Receiver, Sender};
+pub(crate) use self::expiry::Gate;
 pub(crate) use self::join::Join;
 use self::output::Output;
 pub(crate) use self::rank::{Numbering, Rank};
@@ -51,6 +54,7 @@ pub(crate) enum Operator {
     Rank(Rank),
     /// Passes on the rows of the source or view of this name, which an earlier release may have let lack records.
     Inherited(String),
+    Gate(Gate),
 }
 
 /// What whoever runs a plan has to do for a node.

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use sqlparser::dialect::{GenericDialect, PostgreSqlDialect};
 use sqlparser::tokenizer::{Location, Span, Token, TokenWithSpan, Tokenizer};
-use weir_dialect::{Result, SqlState};
+use weir_dialect::{Result, SqlError, SqlState};
 
 use super::folded;
 use super::statements::Statement;
@@ -30,6 +30,9 @@ pub(super) struct Clauses {
     pub edits: Vec<(Span, String)>,
     /// By column, what `METADATA` names.
     pub metadata: BTreeMap<String, String>,
+    /// The column of `WATERMARK FOR`, and the text of the interval that is taken from it.
+    pub watermark: Option<(String, String)>,
+    pub emits_on_close: bool,
 }
 
 impl Clauses {
@@ -60,20 +63,40 @@ impl Clauses {
                 start = end + 1;
             }
         }
+        if let Some(at) =
+            tokens.len().checked_sub(4).filter(|&at| statement.has_all(at, &["emit", "on", "window", "close"]))
+        {
+            clauses.replace(&tokens[at..], "");
+            clauses.emits_on_close = true;
+        }
         clauses.edits.sort_by_key(|(span, _)| span.start);
         Ok(clauses)
     }
 
     /// Whether the parsed statement says all that was written.
     pub fn is_empty(&self) -> bool {
-        self.metadata.is_empty()
+        self.metadata.is_empty() && self.watermark.is_none() && !self.emits_on_close
     }
 
     /// That is a source's column or constraint.
     fn take_from_item(&mut self, statement: &Statement, start: usize, end: usize) -> Result<()> {
         let (tokens, name) = (&statement.tokens, statement.word(start).map(|it| folded(&it)).unwrap_or_default());
         let refusal = |message: String| Err(SqlState::NOT_SUPPORTED.error(message));
-        if statement.has_all(start + 1, &["as", "proctime", "(", ")"]) && end == start + 5 {
+        if statement.has_all(start, &["watermark", "for"]) {
+            let [column, read] = [2, 4].map(|at| statement.word(start + at).map(|it| folded(&it)));
+            let delay = match tokens.get(start + 5..end) {
+                Some([]) => Some("'0'".into()),
+                Some([minus, rest @ ..])
+                    if minus.token == Token::Minus && statement.has(start + 6, "interval") && rest.len() <= 3 =>
+                {
+                    rest.last().map(|last| statement.between(rest[0].span.start, last.span.end))
+                }
+                _ => None,
+            };
+            let is_sound = column == read && statement.has(start + 3, "as") && start > 4 && self.watermark.is_none();
+            self.watermark = Some(column.zip(delay).filter(|_| is_sound).ok_or_else(unreadable_watermark)?);
+            self.replace(&tokens[start - 1..end], "");
+        } else if statement.has_all(start + 1, &["as", "proctime", "(", ")"]) && end == start + 5 {
             self.replace(&tokens[start + 1..end], "TIMESTAMPTZ");
             self.metadata.insert(name, "append_time".into());
         } else if statement.has(start + 1, "as") {
@@ -97,6 +120,13 @@ impl Clauses {
         let span = tokens.first().zip(tokens.last()).map(|(first, last)| Span::new(first.span.start, last.span.end));
         self.edits.extend(span.map(|span| (span, text.into())));
     }
+}
+
+pub(super) fn unreadable_watermark() -> SqlError {
+    SqlState::NOT_SUPPORTED.error(
+        "cannot read this WATERMARK. After the columns, write one WATERMARK FOR t AS t - INTERVAL '5 seconds', where t is a \
+         timestamp and the interval has no months",
+    )
 }
 
 /// The `text` with double quotes in place of backticks. Such names are folded, as those without quotes are.

@@ -38,7 +38,7 @@ impl Facts {
         let (facts, keeps_adding) = match &*node.operator {
             Operator::Source(_) | Operator::Constant { .. } | Operator::Union => (unknown(), true),
             Operator::Filter(_) | Operator::Inherited(_) => (input(0), true),
-            Operator::Threshold(_) => (input(0), false),
+            Operator::Threshold(_) | Operator::Gate(_) => (input(0), false),
             Operator::Latest(key) => {
                 let mut facts = unknown();
                 facts.rules.push((key.clone(), vec![facts.identity]));

@@ -7,7 +7,9 @@ use datafusion::arrow::datatypes::DataType;
 use weir_dialect::{Formula, Result, SqlState, Type};
 
 use super::facts::Facts;
+use super::frontiers::{Frontiers, deadlines_of};
 use super::refuse;
+use crate::clocks::Deadline;
 use crate::expressions::types_of;
 use crate::operators::Operator;
 use crate::plan::{Node, Plan, Relation, fingerprint};
@@ -18,6 +20,7 @@ pub(super) struct Graph {
     pub plan: Plan,
     /// For each node.
     pub facts: Vec<Facts>,
+    pub frontiers: Vec<Frontiers>,
     /// That of new nodes.
     pub owner: String,
     /// The nodes of the views that the statement reads, and whose rows nothing before them keeps. Its own stay after these.
@@ -30,6 +33,7 @@ impl Graph {
         Self {
             plan: Plan::empty(),
             facts: Vec::new(),
+            frontiers: Vec::new(),
             owner: String::new(),
             fences: BTreeSet::new(),
             by_id: BTreeMap::new(),
@@ -40,10 +44,27 @@ impl Graph {
         if let Some(kind) = types.iter().find(|kind| Type::of(kind).is_none()) {
             return Err(refuse(&format!("a value of the type {kind}"), "Cast it to text"));
         }
+        let deadlines = deadlines_of(&operator, &types, &self.frontiers_of(inputs));
+        self.add_with(operator, inputs, types, deadlines)
+    }
+
+    pub fn add_with(
+        &mut self,
+        operator: Operator,
+        inputs: &[usize],
+        types: Vec<DataType>,
+        deadlines: Vec<Deadline>,
+    ) -> Result<usize> {
         let input_ids = Vec::from_iter(inputs.iter().map(|&input| self.plan.nodes[input].id));
         let id =
             fingerprint(&(&operator, input_ids, Vec::from_iter(types.iter().cloned().map(weir_dialect::StoredType))));
-        self.insert(Node { id, owner: self.owner.clone(), inputs: inputs.into(), types, operator: Arc::new(operator) })
+        let id = if deadlines.is_empty() { id } else { fingerprint(&(id, &deadlines)) };
+        let (owner, operator) = (self.owner.clone(), Arc::new(operator));
+        self.insert(Node { id, owner, inputs: inputs.into(), types, operator, deadlines })
+    }
+
+    fn frontiers_of(&self, nodes: &[usize]) -> Vec<&Frontiers> {
+        nodes.iter().map(|&node| &self.frontiers[node]).collect()
     }
 
     pub fn project(&mut self, input: usize, values: Vec<Formula>) -> Result<usize> {
@@ -81,6 +102,7 @@ impl Graph {
             );
         } else if position == self.plan.nodes.len() {
             self.facts.push(Facts::of(&node, &self.facts));
+            self.frontiers.push(Frontiers::of(&node, &self.frontiers_of(&node.inputs)));
             self.plan.nodes.push(node);
         }
         Ok(position)

@@ -25,8 +25,8 @@ impl Planner<'_> {
         match self.graph.plan.relation(&name).filter(|it| it.is_indexed) {
             None => refusal(format!("\"{name}\" is no plain view. Only those need an index, after their CREATE VIEW")),
             Some(view) if self.graph.plan.reads_the_log(view.node, |_| true) => refusal(format!(
-                "an index cannot keep the rows of \"{name}\", which neither groups nor joins all of them. Make it a \
-                 materialized view"
+                "an index cannot keep the rows of \"{name}\", which neither groups nor joins all of them for good. Make \
+                 it a materialized view"
             )),
             Some(_) => Ok(()),
         }

@@ -3,6 +3,8 @@
 mod calls;
 mod clauses;
 mod facts;
+mod frontiers;
+mod gates;
 mod graph;
 mod indexes;
 mod inherited;
@@ -26,6 +28,7 @@ use datafusion::execution::SessionState;
 use sqlparser::ast::{self, CreateTableOptions, CreateView, Ident, ObjectName};
 use weir_dialect::{Bound, Context, Result, SqlError, SqlState};
 
+use self::clauses::Clauses;
 use self::graph::Graph;
 use self::lazy::View;
 use self::statements::Statement;
@@ -143,21 +146,27 @@ impl Planner<'_> {
         let wording = statement.wording(&parsed, &clauses);
         match parsed {
             ast::Statement::CreateTable(table) if statement.has(1, "source") => self.source(&table, &clauses, &wording),
-            ast::Statement::CreateView(view) => self.view(&view, &wording),
+            ast::Statement::CreateView(view) => self.view(&view, &clauses, &wording),
             _ => Err(unknown_statement()),
         }
     }
 
-    fn view(&mut self, view: &CreateView, wording: &str) -> Result<()> {
+    fn view(&mut self, view: &CreateView, clauses: &Clauses, wording: &str) -> Result<()> {
         let is_plain = !(view.or_replace || view.or_alter || view.temporary && view.materialized || view.if_not_exists);
         if !is_plain || view.options != CreateTableOptions::None {
             return Err(unknown_statement());
         }
+        let is_closed = clauses.emits_on_close;
+        if is_closed && !view.materialized {
+            return Err(refuse(
+                "EMIT ON WINDOW CLOSE unless it is materialized",
+                "Move that to the view that reads it",
+            ));
+        }
         self.begin(&view.name)?;
         let Bound { plan, mut names, repeatable, parameters, .. } = self.bind(&view.query)?;
         if !repeatable || !parameters.is_empty() {
-            let what = "now(), CURRENT_DATE, CURRENT_TIMESTAMP, random() or a parameter";
-            return Err(refuse(what, "Put the value in a source, and join with that"));
+            return Err(refuse("random() or a parameter", "Put the value in a source, and join with that"));
         }
         if view.columns.len() > names.len() {
             return Err(SqlState::SYNTAX.error("the view has more names than its query has columns"));
@@ -165,14 +174,17 @@ impl Planner<'_> {
         names.iter_mut().zip(&view.columns).for_each(|(name, column)| *name = folded(&column.name));
         self.read_names.clear();
         let node = self.query(&plan)?;
+        let node = if is_closed { self.closed(node)? } else { node };
         let kind = if view.materialized { RelationKind::MaterializedView } else { RelationKind::View };
         let reads = std::mem::take(&mut self.read_names);
         let is_expanded = !view.materialized && !self.indexed.contains(&self.graph.owner) && self.may_fail(&plan)?;
-        let planned = View { query: view.query.clone(), columns: names.clone(), reads, is_expanded };
+        let planned = View { query: view.query.clone(), columns: names.clone(), reads, is_expanded, is_closed };
         if !view.materialized {
             self.plain_views.insert(self.graph.owner.clone(), planned.clone());
         }
-        self.declare([wording, &view.to_string()], &names, kind, node, view.materialized.then_some(&planned))
+        // Its print lacks the clause.
+        let print = if is_closed { wording.into() } else { view.to_string() };
+        self.declare([wording, &print], &names, kind, node, view.materialized.then_some(&planned))
     }
 
     /// For an eager plan.
@@ -235,6 +247,12 @@ impl Planner<'_> {
         let is_indexed = kind == RelationKind::View && self.indexed.contains(&name);
         let types = self.graph.plan.nodes[node].types.clone();
         let is_inherited = kind != RelationKind::View && self.inherited.contains(&name);
+        let deadline = match unchanged {
+            Some((_, same)) => same.deadline.clone(),
+            None => {
+                self.graph.frontiers[node].deadlines(&types).pop().filter(|_| materialized.is_some() && key.is_none())
+            }
+        };
         let inherited =
             is_inherited.then(|| self.graph.add(Operator::Inherited(name.clone()), &[node], types)).transpose()?;
         let fields = columns.iter().zip(&self.graph.plan.nodes[node].types);
@@ -250,6 +268,7 @@ impl Planner<'_> {
             is_indexed,
             free_index,
             inherited,
+            deadline,
         });
         Ok(())
     }

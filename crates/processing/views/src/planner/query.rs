@@ -13,7 +13,7 @@ use datafusion::logical_expr::{
 };
 use weir_dialect::{Formula, Result, SqlError, Type};
 
-use super::{Planner, calls, refuse, tested};
+use super::{Planner, calls, gates, refuse, tested};
 use crate::changes::Changes;
 use crate::operators::{Aggregate, Call, Function, Join, Numbering, Operator, Rank};
 use crate::plan::RelationKind;
@@ -278,6 +278,9 @@ pub(super) fn types_of(schema: &DFSchema) -> Vec<DataType> {
 }
 
 pub(super) fn formulas(expressions: &[Expr], input: &DFSchema) -> Result<Vec<Formula>> {
+    if expressions.iter().any(gates::has_now) {
+        return Err(gates::misplaced_now());
+    }
     let with_advice = |error: SqlError| error.state.error(format!("in a view, {error}. {IN_THE_READER}"));
     expressions.iter().map(|expression| Formula::new(expression, input).map_err(with_advice)).collect()
 }

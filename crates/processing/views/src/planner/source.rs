@@ -11,19 +11,20 @@ use sqlparser::ast::{
     self, ColumnDef, ColumnOption, CreateTable, CreateTableOptions, Expr, SqlOption, TableConstraint,
 };
 use sqlparser::tokenizer::Token;
-use weir_dialect::{Argument, Declared, Interval, Result, SqlError, SqlState, StoredType, Type, TypeName};
+use weir_dialect::{Argument, Bound, Declared, Interval, Result, SqlError, SqlState, StoredType, Type, TypeName};
 
-use super::clauses::Clauses;
+use super::clauses::{Clauses, unreadable_watermark};
 use super::starts::{TIME_UNITS, allows_compaction, start_of};
 use super::statements::Statement;
 use super::{Planner, folded};
 use crate::decoder::{METADATA, Metadata};
 use crate::operators::Operator;
-use crate::plan::{Dedup, RelationKind, Sink, Source, SourceColumn};
+use crate::plan::{Dedup, RelationKind, Sink, Source, SourceColumn, Watermark};
 
 /// As in PostgreSQL.
 const MOST_COLUMNS: usize = 1600;
-const OPTIONS: [&str; 7] = ["topic", "timestamps", "dedup_by", "dedup_for", "start_at", "start_offsets", "compacted"];
+const OPTIONS: [&str; 8] =
+    ["topic", "timestamps", "idle_after", "dedup_by", "dedup_for", "start_at", "start_offsets", "compacted"];
 const FORM_OF_SOURCE: &str = "cannot read this source. Write CREATE SOURCE name (column TYPE, …) WITH (topic = 'NAME')";
 
 impl Planner<'_> {
@@ -46,6 +47,12 @@ impl Planner<'_> {
         let topic = self.new_topic(options.remove("topic").ok_or_else(|| invalid(FORM_OF_SOURCE))?, true)?;
         let (start, allows_compaction) = (start_of(&options)?, allows_compaction(&options)?);
         let time_unit = options.get("timestamps").map(|name| time_unit_of(name)).transpose()?;
+        let watermark = self.watermark(clauses, options.get("idle_after"), &mut columns)?;
+        if watermark.is_some() && !key.is_empty() {
+            return Err(invalid(
+                "a source with a primary key cannot have a WATERMARK. Its rows can change at any time",
+            ));
+        }
         let dedup = dedup_of(options, &names)?;
         if dedup.is_some() && !key.is_empty() {
             return Err(invalid(
@@ -65,8 +72,16 @@ impl Planner<'_> {
             )));
         }
         let types = Vec::from_iter(columns.iter().map(|column| column.kind.0.clone()));
-        let source =
-            Source { topic: topic.clone(), key: key.clone(), dedup, columns, start, allows_compaction, time_unit };
+        let source = Source {
+            topic: topic.clone(),
+            key: key.clone(),
+            dedup,
+            columns,
+            start,
+            allows_compaction,
+            time_unit,
+            watermark,
+        };
         let mut node = self.graph.add(Operator::Source(source), &[], types.clone())?;
         if !key.is_empty() {
             node = self.graph.add(Operator::Latest(key.clone()), &[node], types)?;
@@ -93,6 +108,34 @@ impl Planner<'_> {
         let sink = Sink { name: self.new_name(&name)?, view, topic: self.new_topic(topic.clone(), false)? };
         self.graph.plan.sinks.push(sink);
         Ok(())
+    }
+
+    fn watermark(
+        &self,
+        clauses: &Clauses,
+        idle_after: Option<&String>,
+        columns: &mut [SourceColumn],
+    ) -> Result<Option<Watermark>> {
+        let Some((name, delay)) = &clauses.watermark else {
+            return idle_after.map_or(Ok(None), |_| Err(invalid("\"idle_after\" needs a WATERMARK. Add one")));
+        };
+        let column = columns.iter().position(|it| it.name == *name && matches!(it.kind.0, DataType::Timestamp(..)));
+        let value = self
+            .bind_text(&format!("SELECT CAST({delay} AS interval)"))
+            .ok()
+            .and_then(|it| it.plan.expressions().pop());
+        let value = value.and_then(|it| it.unalias().as_literal()?.to_array().ok());
+        let delay = value.and_then(|it| micros_of(&it)).and_then(|micros| i64::try_from(micros).ok());
+        let (column, delay) = column.zip(delay.filter(|it| *it < 1 << 56)).ok_or_else(unreadable_watermark)?;
+        columns[column].not_null = true;
+        Ok(Some(Watermark { column, delay, idle_after: idle_after.map(|it| length_of("idle_after", it)).transpose()? }))
+    }
+
+    fn bind_text(&self, query: &str) -> Result<Bound> {
+        match &weir_dialect::parse(query)?[..] {
+            [ast::Statement::Query(query)] => self.bind(query),
+            _ => Err(invalid(FORM_OF_SOURCE)),
+        }
     }
 
     /// Only sources may share one.
@@ -130,8 +173,7 @@ impl Planner<'_> {
         };
         // It is held as the result of a cast to its type is.
         let cast = format!("SELECT CAST(x AS {written}) FROM (VALUES (NULL::text)) AS v (x)");
-        let [ast::Statement::Query(query)] = &weir_dialect::parse(&cast)?[..] else { unreachable!("it is one query") };
-        let kind = StoredType(self.bind(query)?.plan.schema().field(0).data_type().clone());
+        let kind = StoredType(self.bind_text(&cast)?.plan.schema().field(0).data_type().clone());
         let not_null = column.options.iter().any(|it| it.option == ColumnOption::NotNull);
         let metadata = clauses.metadata.get(&name).map(|what| metadata_of(what, &name, &kind)).transpose()?;
         let is_given = matches!(metadata, Some(Metadata::Partition | Metadata::Offset | Metadata::AppendTime));
@@ -196,16 +238,22 @@ fn dedup_of(options: BTreeMap<String, String>, names: &[String]) -> Result<Optio
         })
     };
     let columns = id.split(',').map(|name| position(name.trim().trim_matches('"'))).collect::<Result<_>>()?;
-    let text: ArrayRef = Arc::new(StringArray::from(vec![horizon.as_str()]));
-    let interval = weir_dialect::from_text(&text, Type::Interval).ok().and_then(|it| Interval::reader(&it)(0));
-    // A month has no fixed length, and a bare number would be seconds.
-    let interval = interval.filter(|it| it.months == 0 && horizon.trim().parse::<f64>().is_err());
-    let micros =
-        interval.and_then(|it| u64::try_from(i128::from(it.days) * 86_400_000_000 + i128::from(it.micros)).ok());
-    match micros {
-        Some(micros @ 1000..) => Ok(Some(Dedup { horizon: Duration::from_micros(micros), columns })),
-        _ => Err(invalid("\"dedup_for\" is no length of time. Write it like '35 days' or '12 hours'")),
+    Ok(Some(Dedup { horizon: length_of("dedup_for", horizon)?, columns }))
+}
+
+fn length_of(option: &str, text: &str) -> Result<Duration> {
+    let texts: ArrayRef = Arc::new(StringArray::from(vec![text]));
+    // A bare number would be seconds.
+    let interval = weir_dialect::from_text(&texts, Type::Interval).ok().filter(|_| text.trim().parse::<f64>().is_err());
+    match interval.and_then(|it| micros_of(&it)) {
+        Some(micros @ 1000..) => Ok(Duration::from_micros(micros)),
+        _ => Err(invalid(&format!("\"{option}\" is no length of time. Write it like '35 days' or '12 hours'"))),
     }
+}
+
+/// Those of the only `interval` in a column. A month has no fixed length.
+fn micros_of(interval: &ArrayRef) -> Option<u64> {
+    Interval::reader(interval)(0).filter(|it| it.months == 0)?.span().try_into().ok()
 }
 
 fn key_of(table: &CreateTable, names: &[String]) -> Result<Vec<usize>> {

@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use datafusion::arrow::temporal_conversions::timestamp_ms_to_datetime;
 use weir_dialect::{Result, SqlState, TimestampTz, Type, quote_identifier};
 
-use crate::plan::{Source, SourceColumn, Start};
+use crate::plan::{Source, SourceColumn, Start, Watermark};
 
 /// The values of the option `timestamps`, in microseconds.
 pub(super) const TIME_UNITS: [(&str, i64); 3] = [("seconds", 1_000_000), ("milliseconds", 1000), ("microseconds", 1)];
@@ -67,12 +67,20 @@ impl Source {
             Vec::from_iter(columns.iter().map(|&column| quote_identifier(&self.columns[column].name))).join(", ")
         };
         let key = (!self.key.is_empty()).then(|| format!("PRIMARY KEY ({})", names(&self.key)));
-        let columns = Vec::from_iter(self.columns.iter().map(SourceColumn::declaration).chain(key)).join(", ");
+        let watermark = self.watermark.map(|Watermark { column, delay, .. }| {
+            let (name, seconds, micros) = (names(&[column]), delay / 1_000_000, delay % 1_000_000);
+            let fraction = if micros > 0 { format!(".{micros:06}") } else { String::new() };
+            format!("WATERMARK FOR {name} AS {name} - INTERVAL '{seconds}{fraction} seconds'")
+        });
+        let columns = self.columns.iter().map(SourceColumn::declaration).chain(key).chain(watermark);
+        let columns = Vec::from_iter(columns).join(", ");
         let mut options = vec![("topic", self.topic.clone())];
         if let Some(dedup) = &self.dedup {
             let horizon = format!("{} seconds", dedup.horizon.as_secs_f64());
             options.extend([("dedup_by", names(&dedup.columns)), ("dedup_for", horizon)]);
         }
+        let idle_after = self.watermark.and_then(|it| it.idle_after);
+        options.extend(idle_after.map(|it| ("idle_after", format!("{} seconds", it.as_secs_f64()))));
         let unit = TIME_UNITS.iter().find(|(_, micros)| Some(*micros) == self.time_unit);
         options.extend(unit.map(|(name, _)| ("timestamps", name.to_string())));
         options.extend(self.start.iter().map(Start::option));

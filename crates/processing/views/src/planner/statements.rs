@@ -117,7 +117,7 @@ impl Statement<'_> {
         format!("written: {}", self.between(self.tokens[0].span.start, self.tokens[self.tokens.len() - 1].span.end))
     }
 
-    fn between(&self, start: Location, end: Location) -> String {
+    pub fn between(&self, start: Location, end: Location) -> String {
         let part = |number: u64| {
             let line = self.lines.get(number as usize - 1).copied().unwrap_or_default().chars();
             let line = line.take(if number == end.line { end.column as usize - 1 } else { usize::MAX });

@@ -9,6 +9,7 @@ use datafusion::logical_expr::{BinaryExpr, Case, Expr, LogicalPlan, Operator as 
 use weir_dialect::{Formula, Result};
 
 use super::Planner;
+use super::gates::has_now;
 use super::query::{Rows, formulas, nullable, types_of, with_column};
 use crate::operators::{Call, Function, Operator, Threshold};
 use crate::plan::RelationKind;
@@ -86,13 +87,15 @@ impl Planner<'_> {
     /// The rows that meet `condition`, perhaps with more columns.
     pub(super) fn filter(&mut self, mut input: Rows, condition: &Expr) -> Result<Rows> {
         let parts = conjuncts(condition);
-        if !parts.iter().any(|part| with_subquery(part).is_some()) {
+        let stands_alone = |part: &&Expr| has_now(part) || with_subquery(part).is_some();
+        if !parts.iter().any(stands_alone) {
             let condition = self.compile(from_ref(condition), &mut input)?.remove(0);
             input.node = self.graph.add(Operator::Filter(condition), &[input.node], types_of(&input.schema))?;
             return Ok(input);
         }
-        for parts in parts.chunk_by(|a, b| with_subquery(a).or(with_subquery(b)).is_none()) {
+        for parts in parts.chunk_by(|a, b| !stands_alone(a) && !stands_alone(b)) {
             input = match with_subquery(parts[0]) {
+                _ if has_now(parts[0]) => self.compare_with_now(input, parts[0])?,
                 Some((value, comparison, bound)) => self.compare(input, value, comparison, bound)?,
                 None => {
                     let guard = |earlier, next: &&Expr| when(earlier, (*next).clone()).otherwise(lit(false));

@@ -3,6 +3,7 @@
 mod both_ways;
 mod decoding;
 mod drawn;
+mod freeing;
 mod growth;
 mod indexes;
 mod pair;

@@ -13,13 +13,13 @@ use super::condition::test;
 use super::names::{identifier, name_in};
 use super::{Binder, refuse_if};
 use crate::aggregate::LISTED;
-use crate::call::{RANDOM, VOLATILE};
+use crate::call::{NOW, RANDOM, VOLATILE};
 use crate::catalog::{CatalogFunction, Stability};
 use crate::error::{Result, SqlState, unsupported};
 use crate::signatures::{Form, Signatures};
 use crate::type_name::{Reg, TypeName};
 use crate::typed::Typed;
-use crate::types::{Declared, Type};
+use crate::types::{Declared, TimestampTz, Type};
 
 /// A call, taken apart.
 pub(super) struct Call<'a> {
@@ -186,6 +186,9 @@ impl Binder<'_> {
             "localtime" => Type::Time,
             _ => return Err(unsupported(name)),
         };
+        if self.context.is_job {
+            return Typed::compute(NOW, || Err::<TimestampTz, _>(unsupported("now() here")), Vec::new()).cast(kind);
+        }
         self.repeatable = false;
         Typed::constant(ScalarValue::TimestampMicrosecond(Some(self.context.now.0), Some("+00:00".into()))).cast(kind)
     }

@@ -71,7 +71,7 @@ pub struct Context<'a> {
     pub views: &'a dyn Fn(&str) -> Option<Found>,
     /// Whether a subquery fails on an outer float of -0. Only such a plan can be compared with one that 0.2.0 has stored.
     pub refuses_negative_zeros: bool,
-    /// Whether it is a view of a job, which may also use other engines' types and functions.
+    /// Whether it is a view of a job, which may also use other engines' types and functions. Its time is a call of [`NOW`](crate::NOW).
     pub is_job: bool,
     /// The session's time zone, unless that is `UTC`.
     pub zone: Option<&'a str>,

@@ -141,7 +141,7 @@ fn read_zone(parts: &Captures, first: usize) -> Option<Zone> {
 
 impl Interval {
     /// Reads `1 year -2 days 03:04:05`, `90 minutes ago`, or ISO 8601's `P1DT2H`.
-    pub(super) fn parse(text: &str) -> Result<Interval> {
+    pub(crate) fn parse(text: &str) -> Result<Interval> {
         let terms = trim(text).and_then(|text| read_iso_terms(text).or_else(|| read_terms(text)));
         let (terms, ago) = terms.ok_or_else(|| unreadable(text, "interval", "1 month 2 days 03:04:05"))?;
         let sum = terms.iter().try_fold(Interval::default(), |sum, term| sum.add(term.interval()?))?;

@@ -1,0 +1,220 @@
+//! Watermarks, windows that are freed, interval joins and `now()`, through crashes, rescales and upgrades.
+
+mod oracle;
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use weir::Settings;
+use weir_servers::postgres::Server;
+use weir_simulator::{PlantedBug, Simulation, check_seeds};
+
+use crate::starts::expire_all;
+use crate::trial::{Record, Trial, settings};
+
+const SOURCES: &str = "
+    CREATE SOURCE clicks (id INT, k INT, n INT, t TIMESTAMPTZ, WATERMARK FOR t AS t - INTERVAL '5 seconds')
+        WITH (topic = 'clicks', timestamps = 'milliseconds', idle_after = '4 seconds');
+    CREATE SOURCE orders (id INT, k INT, n INT, t TIMESTAMPTZ, WATERMARK FOR t AS t - INTERVAL '5' SECOND)
+        WITH (topic = 'orders', timestamps = 'milliseconds', dedup_by = 'id', dedup_for = '1 day');
+    CREATE SOURCE all_clicks (p INT METADATA FROM 'partition', o BIGINT METADATA FROM 'offset', at AS PROCTIME()) WITH (topic = 'clicks');
+    CREATE SOURCE all_orders (p INT METADATA FROM 'partition', o BIGINT METADATA FROM 'offset', at AS PROCTIME()) WITH (topic = 'orders');
+    CREATE MATERIALIZED VIEW appended AS SELECT 'clicks' AS topic, * FROM all_clicks UNION ALL SELECT 'orders', * FROM all_orders;";
+
+/// Each has its query, and PostgreSQL's unless that is the same. An upgrade changes `?`, and leaves some of those after the
+/// third out. In PostgreSQL's, `TUMBLED(source)` has windows of 4 s.
+const VIEWS: [(&str, &str, &str); 14] = [
+    (
+        "tumbled",
+        "SELECT k, window_start, count(*) AS c, count(DISTINCT n) AS d, max(n) AS m FROM TUMBLED(clicks) GROUP BY 1, 2",
+        "",
+    ),
+    (
+        "closed",
+        "SELECT window_start, window_end, sum(n) AS s FROM TUMBLED(orders) GROUP BY 1, 2 EMIT ON WINDOW CLOSE",
+        "SELECT window_start, window_end, sum(n) AS s FROM TUMBLED(orders) WHERE window_end <= pg_temp.clock('orders') GROUP BY 1, 2",
+    ),
+    (
+        "paired",
+        "SELECT c.k, o.t FROM clicks c JOIN orders o ON c.k = o.k AND o.t BETWEEN c.t AND c.t + INTERVAL '3 seconds'",
+        "",
+    ),
+    ("busiest", "SELECT window_start, max(c) + ? AS c, min(m) AS m FROM tumbled GROUP BY 1", ""),
+    ("overall", "SELECT count(*) AS windows, sum(s + ?) AS s FROM closed", ""),
+    ("pairs", "SELECT k, date_trunc('minute', t) AS minute, count(*) + ? AS c FROM paired GROUP BY 1, 2", ""),
+    (
+        "hopped",
+        "SELECT window_end, sum(n + ?) AS s FROM HOP(clicks, t, INTERVAL '2 seconds', INTERVAL '6 seconds') GROUP BY 1
+         EMIT ON WINDOW CLOSE",
+        "SELECT w, sum(n + ?) FROM clicks, generate_series(date_bin('2 s', t, 'epoch') + '2 s', t + '6 s', '2 s') w
+         WHERE w <= pg_temp.clock('clicks') GROUP BY 1",
+    ),
+    (
+        "top",
+        "SELECT * FROM (SELECT k, window_start, rank() OVER (PARTITION BY window_start ORDER BY c DESC) AS r FROM tumbled) q
+         WHERE r <= 1 + ?",
+        "",
+    ),
+    (
+        "unordered",
+        "SELECT c.id, c.t, o.id AS ordered FROM clicks c LEFT JOIN orders o
+         ON c.k = o.k AND o.t > c.t - INTERVAL '? seconds' AND o.t < c.t + INTERVAL '2 seconds'",
+        "",
+    ),
+    (
+        "beside",
+        "SELECT a.k, a.c, b.k AS other, b.s, b.window_start FROM tumbled a
+         FULL JOIN (SELECT k, window_start, sum(n) AS s FROM TUMBLED(orders) GROUP BY 1, 2) b
+         ON (a.k, a.window_start) = (b.k, b.window_start) AND a.c + ? < b.s",
+        "",
+    ),
+    (
+        "together",
+        "SELECT date_trunc('second', t) AS t, count(*) AS c FROM (SELECT t FROM clicks WHERE n > ? UNION ALL SELECT t FROM orders) q
+         GROUP BY 1",
+        "",
+    ),
+    ("recent", "SELECT k, max(n) AS m, count(*) AS c FROM clicks WHERE n > ? AND t > now() - INTERVAL '7 seconds' GROUP BY k", ""),
+    ("ripe", "SELECT k, count(*) + ? AS c FROM orders WHERE t + INTERVAL '1 second' <= now() GROUP BY k", ""),
+    (
+        "current",
+        "SELECT k, c + ? AS c FROM tumbled WHERE window_start = date_bin('4 seconds', now() - INTERVAL '3 seconds', '1970-01-01')",
+        "",
+    ),
+];
+
+type Choices = [u64; VIEWS.len()];
+
+fn statements(choices: &Choices) -> String {
+    let views = VIEWS.iter().zip(choices).enumerate().filter(|(place, (_, choice))| *place < 3 || **choice <= 2);
+    let views = views.map(|(_, ((name, query, _), choice))| {
+        format!("CREATE MATERIALIZED VIEW {name} AS {};", query.replace('?', &choice.to_string()))
+    });
+    let sink = "CREATE SINK totals FROM closed WITH (topic = 'totals')";
+    let text = format!("{SOURCES} {} {sink}", String::from_iter(views));
+    tumbled(text, |source| format!("TUMBLE({source}, t, INTERVAL '4 seconds')"))
+}
+
+fn postgresqls(choices: &Choices, name: &str) -> Option<String> {
+    let query = |place: usize| {
+        let (_, own, theirs) = VIEWS[place];
+        if theirs.is_empty() { own } else { theirs }.replace('?', &choices[place].to_string())
+    };
+    let read = Vec::from_iter((0..3).map(|place| format!("{} AS ({})", VIEWS[place].0, query(place)))).join(", ");
+    let text = format!("WITH {read} {}", query(VIEWS.iter().position(|it| it.0 == name)?));
+    Some(tumbled(text.replace("now()", "pg_temp.clock('now()')"), |source| {
+        format!("(SELECT *, w AS window_start, w + '4 s' AS window_end FROM {source}, date_bin('4 s', t, 'epoch') w) q")
+    }))
+}
+
+fn tumbled(text: String, windows_of: impl Fn(&str) -> String) -> String {
+    ["clicks", "orders"].iter().fold(text, |text, it| text.replace(&format!("TUMBLED({it})"), &windows_of(it)))
+}
+
+/// Its time is on a grid, so that many lie on the edges of windows. A few producers' clocks are far off.
+fn record(simulation: &Simulation, ids: impl Fn(u64) -> bool) -> Option<Record> {
+    let (id, k, n) =
+        (simulation.number(0..=900), simulation.pick(&["null", "1", "1", "2", "3"]), simulation.number(0..=4));
+    let behind_ms = simulation.pick(&[0, 0, 0, 500, 1000, 2000, 4000, 5000, 6000, 9000, 20_000]);
+    let ahead_ms = if simulation.chance(0.02) { simulation.pick(&[3000, 30_000, 1_000_000_000]) } else { 0 };
+    let t = simulation.host().wall_clock_ms() / 500 * 500 - behind_ms + ahead_ms;
+    ids(id).then(|| (id.to_string(), Some(format!(r#"{{"id":{id},"k":{k},"n":{n},"t":{t}}}"#))))
+}
+
+async fn storm(simulation: Simulation, server: Arc<Server>) {
+    let (memory_budget, batch_records) = (simulation.pick(&[256 << 10, 1 << 30]), simulation.pick(&[1, 5, 512]));
+    let mut choices: Choices = std::array::from_fn(|_| simulation.number(0..=4));
+    let trial =
+        Trial::start(&simulation, Settings { memory_budget, batch_records, ..settings() }, &statements(&choices)).await;
+    let mut by_job = BTreeMap::from([(statements(&choices), choices)]);
+    for _ in 0..8 {
+        let quiet = simulation.number(0..=5) as i32;
+        for _ in 0..4 {
+            let is_sent = |id: u64| weir_kafka::partition_for_key(id.to_string().as_bytes(), 3) != quiet;
+            trial.send("clicks", (0..simulation.number(0..=20)).filter_map(|_| record(&simulation, is_sent))).await;
+            trial.send("orders", (0..simulation.number(0..=10)).filter_map(|_| record(&simulation, |_| true))).await;
+            simulation.sleep(simulation.duration(Duration::ZERO..Duration::from_secs(4))).await;
+        }
+        match simulation.number(0..=7) {
+            0 => trial.cluster.crash_a_machine(),
+            1 => trial.rescale(simulation.number(1..=5) as usize),
+            2 => simulation.crash_at(simulation.pick(&["worker-after-snapshot", "sink-between-commits"])),
+            3 => _ = trial.cancel().await,
+            dice => {
+                choices.iter_mut().filter(|_| simulation.chance(0.3)).for_each(|it| *it = simulation.number(0..=3));
+                by_job.insert(statements(&choices), choices);
+                let dropped = if dice == 7 { "way back" } else { "nothing" };
+                let refusal = trial.upgrade_dropping(&statements(&choices), dropped).await.err();
+                let is_just = |it: &String| it.contains("still catching up") || it.contains("being planned");
+                assert!(refusal.as_ref().is_none_or(is_just), "{refusal:?}");
+                if simulation.chance(0.3) {
+                    simulation.crash_at("worker-after-snapshot");
+                }
+            }
+        }
+    }
+    let query_of = |job: usize, name: &str| {
+        let jobs = trial.jobs.borrow();
+        postgresqls(&by_job[jobs[job].0.rsplit_once("; CREATE MATERIALIZED VIEW job_").unwrap().0], name)
+    };
+    assert!(oracle::judge(&trial, &server, query_of).await > 5000);
+    let sunk = trial.records("totals").await;
+    assert_eq!(sunk.len(), BTreeMap::from_iter(sunk.clone()).len(), "the sink is wrong: a closed window has changed");
+}
+
+fn start_postgres() -> Arc<Server> {
+    Arc::new(Server::start("fsync = off\njit = off"))
+}
+
+#[test]
+fn every_epoch_is_what_postgresql_answers_through_crashes_rescales_and_upgrades() {
+    let server = start_postgres();
+    let reached = check_seeds(0..8, async move |simulation| storm(simulation, server.clone()).await).reached;
+    assert!(reached["record-is-below-the-floor"] > 0 && reached["staged-upgrade-switches"] > 0);
+}
+
+#[test]
+fn planted_bugs_are_caught() {
+    let server = start_postgres();
+    for bug in [
+        "woken-partition-has-no-floor",
+        "partitions-time-is-forgotten",
+        "history-keeps-its-late-records",
+        "state-is-freed-during-a-backfill",
+        "views-row-falls-due-twice",
+    ] {
+        let server = server.clone();
+        PlantedBug::new(bug, "is wrong")
+            .assert_caught(0..8, async move |simulation| storm(simulation, server.clone()).await);
+    }
+}
+
+#[test]
+fn once_records_have_expired_a_new_reader_of_freed_windows_is_refused_with_a_source_that_would_do() {
+    check_seeds(0..2, async |simulation| {
+        let source = "CREATE SOURCE events (t TIMESTAMPTZ, WATERMARK FOR t AS t) WITH (topic = 'events', timestamps = 'seconds')";
+        let windows = |name: &str, source: &str| {
+            format!(
+                "; CREATE MATERIALIZED VIEW {name} AS SELECT window_start, count(*) FROM TUMBLE({source}, t, '10 s') GROUP BY 1"
+            )
+        };
+        let (job, total) = (
+            source.to_owned() + &windows("v", "events"),
+            "; CREATE MATERIALIZED VIEW total AS SELECT sum(count) FROM ",
+        );
+        let trial = Trial::start(&simulation, settings(), &job).await;
+        let send = async |times: std::ops::Range<u64>| {
+            trial.send("events", times.map(|t| (t.to_string(), Some(format!(r#"{{"t":{t}}}"#))))).await;
+            trial.settle().await;
+        };
+        send(0..1000).await;
+        expire_all(&trial).await;
+        send(1000..1020).await;
+        let refusal = trial.upgrade(&format!("{job}{total}v")).await.unwrap_err();
+        assert!(refusal.contains("have left the job's state"), "{refusal}");
+        let recent = refusal.split('`').nth(1).unwrap().trim_end_matches(';');
+        trial.upgrade(&format!("{job}; {recent}{}{total}w", windows("w", "recent_events"))).await.unwrap();
+        assert_eq!((trial.view("total").await, trial.view("v").await.unwrap().len()), (Ok(vec!["20".into()]), 102));
+    });
+}
