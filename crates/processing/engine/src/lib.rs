@@ -17,6 +17,7 @@ mod formats;
 pub mod import;
 mod layout;
 mod link;
+mod owners;
 mod pipeline;
 mod protocol;
 pub mod report;
@@ -36,6 +37,8 @@ pub use exchange::QueueBound;
 pub use formats::show_formats;
 #[doc(hidden)]
 pub use layout::{drop_option, dropped_name};
+#[doc(hidden)]
+pub use owners::Owners;
 pub use pipeline::{
     Appended, Archive, Broadcast, Commit, Current, Destination, Edition, Either, Emitter, Entries, HeapSize, Interrupt,
     Job, Keyed, Operator, OrderedMap, Output, Partitions, Pipeline, Reader, Recovery, Replica, Setup, SideOutput, Sink,

@@ -10,11 +10,11 @@ use weir_catalog::sessions::SessionId;
 use weir_kafka::KnownBrokers;
 use weir_runtime::Address;
 
-use crate::ProgramId;
 use crate::checkpoint::{Fingerprints, Identities, Offsets, StatePart, WorkerSnapshot};
 use crate::exchange::{Routes, Shipment};
 use crate::report::ArchiveReport;
 use crate::time::Position;
+use crate::{Owners, ProgramId};
 
 /// A worker's place among those of one generation.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -65,6 +65,9 @@ pub(crate) struct Deployment {
     pub generation: Generation,
     pub index: WorkerIndex,
     pub routes: Routes,
+    /// Unless the shares are equal ranges. It travels as the [payload](Order::payload).
+    #[serde(skip)]
+    pub owners: Option<Owners>,
     /// By how much to stretch timeouts, after generations that failed.
     pub patience: u32,
     /// How many workers the cluster is meant to have, if that may have changed since this one started.
@@ -158,6 +161,9 @@ pub(crate) struct Activity {
     /// The channel with the most records in front of its barrier, if the worker is busy rather than held up.
     pub queue: Option<Queue>,
     pub headway: Headway,
+    /// Whether another worker would take long to read its state. It travels as the [payload](Notice::payload).
+    #[serde(skip)]
+    pub has_large_share: bool,
 }
 
 /// Whether a worker gets on with its restore, its checkpoint and its partitions, and else what it waits for.
@@ -220,6 +226,23 @@ pub(crate) enum PeerMessage {
     Piece,
 }
 
+impl Order {
+    /// What follows it on the link. There is none before cluster version 3, since 0.3.0 would ignore it.
+    pub fn payload(&self) -> Vec<bytes::Bytes> {
+        let Order::Deploy(deployment) = self else { return Vec::new() };
+        Vec::from_iter(deployment.owners.as_ref().map(Owners::encode))
+    }
+
+    pub fn with_payload(mut self, payload: &[u8]) -> Option<Order> {
+        if let Order::Deploy(deployment) = &mut self
+            && !payload.is_empty()
+        {
+            deployment.owners = Some(Owners::decode(payload, deployment.routes.workers())?);
+        }
+        Some(self)
+    }
+}
+
 impl Notice {
     /// What follows it on the link. 0.2.0 sends none, and ignores it.
     pub fn payload(&self) -> Vec<bytes::Bytes> {
@@ -229,15 +252,19 @@ impl Notice {
             {
                 vec![crate::dataflow::encode(&(&snapshot.stopped_views, &snapshot.marks))]
             }
+            Notice::Pong(Some(activity)) if activity.has_large_share => vec![crate::dataflow::encode(&true)],
             _ => Vec::new(),
         }
     }
 
     pub fn with_payload(mut self, payload: &[u8]) -> postcard::Result<Notice> {
-        if let Notice::About(_, Progress::Prepared(_, snapshot, _)) = &mut self
-            && !payload.is_empty()
-        {
-            (snapshot.stopped_views, snapshot.marks) = postcard::from_bytes(payload)?;
+        match &mut self {
+            _ if payload.is_empty() => {}
+            Notice::About(_, Progress::Prepared(_, snapshot, _)) => {
+                (snapshot.stopped_views, snapshot.marks) = postcard::from_bytes(payload)?;
+            }
+            Notice::Pong(Some(activity)) => activity.has_large_share = postcard::from_bytes(payload)?,
+            _ => {}
         }
         Ok(self)
     }

@@ -2,7 +2,7 @@
 
 use bytes::Bytes;
 use weir::{Data, Key, Pipeline, Stream, Token, Tokenizer};
-use weir_engine::BatchOutput;
+use weir_engine::{BatchOutput, Owners};
 
 const FULL_PARCEL_BYTES: usize = 16 << 10;
 /// State whose entries have to be found without their keys is kept under so many keys of its own.
@@ -32,17 +32,18 @@ pub(crate) fn bucket_of(tokenizer: &Tokenizer, key: &[u8]) -> u16 {
 /// One open parcel for each worker.
 pub(crate) struct Outbox {
     pub tokenizer: Tokenizer,
+    owners: Owners,
     parcels: Vec<(Hashed, Vec<u8>)>,
 }
 
 impl Outbox {
     pub fn new(pipeline: &Pipeline) -> Outbox {
         let parcels = vec![(Hashed(0), Vec::new()); pipeline.share().1];
-        Outbox { tokenizer: pipeline.environment().meta.tokenizer(), parcels }
+        Outbox { tokenizer: pipeline.environment().meta.tokenizer(), owners: pipeline.owners(), parcels }
     }
 
     pub fn add(&mut self, token: Token, key: &[u8], message: &[u8], output: &BatchOutput<Parcel>) {
-        let worker = token.share(self.parcels.len());
+        let worker = self.owners.of(token);
         let (address, parcel) = &mut self.parcels[worker];
         *address = Hashed(token.0);
         for bytes in [key, message] {

@@ -12,7 +12,7 @@ use std::rc::Rc;
 use anyhow::Result;
 use weir::ledger::{Cells, Row, TableSchema};
 use weir::{Emitter, Environment, Pipeline, Stream};
-use weir_catalog::TokenRange;
+use weir_catalog::Token;
 use weir_catalog::job::{EndReserve, Epoch, Generation, JobRelease, SwitchStaged};
 use weir_dialect::{SqlError, SqlState};
 use weir_engine::report::{Stoppage, StoppedView};
@@ -92,7 +92,7 @@ pub(crate) fn judge(
     (views, staged): (Vec<(usize, StoredView)>, BTreeMap<usize, String>),
     (lineage, origins): (Option<Lineage>, Option<Origins>),
 ) -> (Health, Stream<Directory>) {
-    let ((here, workers), health, keying) = (pipeline.share(), Health::default(), catch_up.clone());
+    let ((here, _), health, keying) = (pipeline.share(), Health::default(), catch_up.clone());
     // A part that is dropped and added again begins with no failures.
     let failures = failures.map(move |(part, error, weight)| (keying.key_of(part), (part, error.into_parts(), weight)));
     let failures =
@@ -102,7 +102,7 @@ pub(crate) fn judge(
         first: BTreeMap::new(),
         changed: (0..catch_up.parts.len()).collect(),
         catch_up: catch_up.clone(),
-        workers,
+        workers: pipeline.owners().one_token_each(),
         asks: (here == 0 && !catch_up.is_third).then(|| pipeline.environment().clone()),
     });
     let reports = deliver(reports.map(|report| with_errors(report, SqlError::into_parts)));
@@ -156,7 +156,8 @@ struct Counting {
     /// The parts for which `first` may be out of date.
     changed: BTreeSet<usize>,
     catch_up: Rc<CatchUp>,
-    workers: usize,
+    /// A token of each.
+    workers: Vec<Token>,
     /// One worker asks whether an upgrade waits, so that all hear the same.
     asks: Option<Environment>,
 }
@@ -195,8 +196,8 @@ impl BatchOperator for Counting {
         {
             failed.insert(UPGRADE, NOT_READY.error("an upgrade waits"));
         }
-        for worker in (0..self.workers).filter(|_| is_replaying || !failed.is_empty()) {
-            output.emit((Hashed(TokenRange::share(worker, self.workers).first.0), (failed.clone(), is_replaying)));
+        for token in self.workers.iter().filter(|_| is_replaying || !failed.is_empty()) {
+            output.emit((Hashed(token.0), (failed.clone(), is_replaying)));
         }
         Ok(())
     }

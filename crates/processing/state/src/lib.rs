@@ -1,6 +1,6 @@
 //! Keyed state, hot in memory and cold in immutable files.
 //!
-//! A worker owns one range of tokens, which may be another one after every restore. It keeps two kinds of state:
+//! A worker owns a few ranges of tokens, which may be others after every restore. It keeps two kinds of state:
 //!
 //! - A [`Table`] has one value for each key. It is cut into [`Pages`], which stay in memory as far as the [`Budget`] allows.
 //! - An [`Archive`] has many, of which few are in use. It lies in sorted runs that are written once and
@@ -23,6 +23,7 @@ pub mod released;
 mod schema;
 mod storage;
 mod table;
+mod tokens;
 
 pub use archive::{
     Archive, ArchiveKind, ArchiveManifest, ArchiveOptions, ArchiveSnapshot, ArchiveUsage, BulkWriter, Fetched, Lookup,
@@ -42,7 +43,8 @@ pub use pages::{
 };
 pub use schema::{Comparison, Schema, Shape, Traits, echoes, is_traced, may_have_spellings, samples};
 pub use storage::{FileWriter, Files, Holds, StateError, Storage};
-pub use table::{Entry, Table, TableManifest, TableSnapshot, Turn, check_table, heap_bytes, scan_table};
+pub use table::{Entry, Remains, Table, TableManifest, TableSnapshot, Turn, check_table, heap_bytes, scan_table};
+pub use tokens::TokenSet;
 pub use weir_derive::Data;
 pub use weir_store::{Bucket, Haste, ObjectError, Objects, object_name};
 

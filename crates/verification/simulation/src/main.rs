@@ -9,7 +9,8 @@ use clap::{Parser, ValueEnum};
 use weir_simulation::{
     PLANTED_BUGS, story, story_where_features_meet, story_with_backups, story_with_bucket, story_with_changes,
     story_with_few_zones, story_with_growth, story_with_import, story_with_import_in_parts, story_with_large_zones,
-    story_with_little_memory, story_with_moving_votes, story_with_next_release, story_with_offloading,
+    story_with_little_memory, story_with_moves, story_with_moving_votes, story_with_next_release,
+    story_with_offloading,
 };
 use weir_simulator::{Campaign, Counts, Failure, Simulation, Summary, try_simulate};
 
@@ -91,6 +92,8 @@ enum Story {
     Offloading,
     /// Nearly all of the job's state spills.
     LittleMemory,
+    /// Instead of a storm, workers go and return at each step of a checkpoint, so keys move all the time.
+    Moves,
     /// Topics, names, savepoints, upgrades, backups, restores and copies come and go, all at once.
     Meeting,
 }
@@ -109,6 +112,7 @@ impl Story {
             Story::MovingVotes => story_with_moving_votes(simulation).await,
             Story::Import => story_with_import(simulation).await,
             Story::LittleMemory => story_with_little_memory(simulation).await,
+            Story::Moves => story_with_moves(simulation).await,
             Story::ImportInParts => story_with_import_in_parts(simulation).await,
             Story::Offloading => story_with_offloading(simulation).await,
             Story::Bucket => story_with_bucket(simulation).await,

@@ -12,6 +12,7 @@ mod half_connected;
 mod limping;
 mod lost_zone;
 mod meeting;
+mod moves;
 mod progress;
 mod recording;
 mod recovery;

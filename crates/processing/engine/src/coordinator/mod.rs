@@ -5,6 +5,7 @@
 
 mod brokers;
 mod busy;
+mod claims;
 mod commit;
 mod diary;
 mod freshness;
@@ -283,6 +284,7 @@ async fn lead(
             if !giving_way::has_catalog(environment) {
                 machine.excuse_everyone();
             }
+            machine.can_lend_keys = environment.meta.version() >= ClusterVersion::THIRD;
             machine.stalls.reaches_no_worker = workers.reaches_none();
             shell.workers.patience.set(machine.patience());
             shell.workers.expected.set(machine.expected_workers());

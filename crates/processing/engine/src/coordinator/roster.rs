@@ -12,7 +12,7 @@ use weir_runtime::{Address, Moment};
 pub(super) struct Roster {
     expected: usize,
     /// How many workers of each machine the plan wants the job on. Of a machine that it does not list, all.
-    places: BTreeMap<String, u16>,
+    pub places: BTreeMap<String, u16>,
     workers: BTreeMap<SessionId, Member>,
     /// The sessions whose machines have a verdict against them.
     suspects: BTreeSet<SessionId>,

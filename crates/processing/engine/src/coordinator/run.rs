@@ -11,6 +11,7 @@ use super::loads::History;
 use super::machine::{Link, Setback};
 use super::placement;
 use super::roster::Member;
+use crate::Owners;
 use crate::checkpoint::{Fingerprints, FormerSources, Identities, Manifest, Offsets, WorkerSnapshot};
 use crate::exchange::Routes;
 use crate::protocol::{Activity, Deployment, SnapshotCost, WorkerIndex};
@@ -26,7 +27,7 @@ pub(super) struct Run {
     pub members: Vec<Member>,
     /// The epoch that the workers are in, or are closing.
     pub epoch: Epoch,
-    first_epoch: Epoch,
+    pub first_epoch: Epoch,
     pub step: Step,
     /// At most two, of which the first is being completed.
     pub prepared: VecDeque<Prepared>,
@@ -124,12 +125,12 @@ impl Run {
         }
     }
 
-    /// Each worker's share: a run of key groups, and some of each source's partitions.
+    /// Each worker's share: its key groups, and some of each source's partitions.
     ///
     /// The checkpoint grows with the workers, so it is dealt out in one pass, and not searched once for each.
     pub fn deployments(
         &self,
-        routes: Routes,
+        (routes, owners): (Routes, Option<Owners>),
         patience: u32,
         crowd: Option<usize>,
         checkpoint: &Manifest,
@@ -141,6 +142,7 @@ impl Run {
             generation: self.generation,
             index,
             routes,
+            owners: owners.clone(),
             patience,
             crowd,
             peers: routes.peers(index).map(|peer| (peer, self.members[peer.0].address.clone())).collect(),
@@ -170,9 +172,9 @@ impl Run {
                 deployment.offsets.insert(source.clone(), share);
             }
         }
+        let owners = owners.unwrap_or_else(|| Owners::equal(workers));
         for part in &checkpoint.state {
-            let heirs = part.tokens.first.share(workers)..=part.tokens.last.share(workers);
-            deployments[heirs].iter_mut().for_each(|deployment| deployment.state.push(part.clone()));
+            owners.of_range(part.tokens).into_iter().for_each(|heir| deployments[heir].state.push(part.clone()));
         }
         deployments
     }

@@ -65,7 +65,7 @@ impl Workers {
             if link.leader.replace(Some(leader)) != Some(leader) {
                 link.sender.send(&Order::Follow(leader));
             }
-            link.sender.send(order);
+            link.sender.send_with(order, order.payload());
         }
     }
 

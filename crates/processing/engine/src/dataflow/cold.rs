@@ -70,7 +70,7 @@ type Put<K, V> = fn(&Cold<K, V>, &[u8], &V) -> Result<()>;
 impl<K: Key, V: Data> Cold<K, V> {
     pub fn new(context: &Rc<Context>, kind: ArchiveKind, retention: Option<u64>) -> Cold<K, V> {
         let options = ArchiveOptions { kind, retention, ..ArchiveOptions::default() };
-        let archive = RefCell::new(Archive::open(&context.storage, context.tokens(), options, []));
+        let archive = RefCell::new(Archive::open(&context.storage, context.tokens.clone(), options, []));
         Cold {
             archive,
             context: context.clone(),
@@ -150,7 +150,7 @@ impl<K: Key, V: Data> Cold<K, V> {
 
     /// Starts again from what `manifests` describe.
     pub fn reopen<'a>(&self, options: ArchiveOptions, manifests: impl IntoIterator<Item = &'a ArchiveManifest>) {
-        self.archive.replace(Archive::open(&self.context.storage, self.context.tokens(), options, manifests));
+        self.archive.replace(Archive::open(&self.context.storage, self.context.tokens.clone(), options, manifests));
     }
 }
 
@@ -179,7 +179,7 @@ impl<K: Key, V: Data> Saved for Cold<K, V> {
         let more = if matches!(self.options.kind, ArchiveKind::Expiring(_)) { memory / 2 } else { 0 };
         let memory_bytes = (memory + more) / if self.has_spellings { 2 } else { 1 };
         let options = ArchiveOptions { memory_bytes, ..self.options };
-        let mut archive = Archive::open(&self.context.storage, self.context.tokens(), options, &manifests);
+        let mut archive = Archive::open(&self.context.storage, self.context.tokens.clone(), options, &manifests);
         archive.expire(now);
         if self.is_inherited.take() {
             archive.add_seals(&manifests).await?;
@@ -203,22 +203,26 @@ impl<K: Key, V: Data> Saved for Cold<K, V> {
     fn snapshot(&self, _bytes: &mut Vec<Bytes>) -> Option<Snapshot> {
         let Frozen { entries, spellings, now } = self.frozen.take().expect("the archive is frozen");
         let program = self.context.environment.settings.program.digest.clone();
-        let (tokens, expires) = (self.context.tokens(), matches!(self.options.kind, ArchiveKind::Expiring(_)));
+        let (tokens, expires) = (self.context.tokens.clone(), matches!(self.options.kind, ArchiveKind::Expiring(_)));
         Some(Box::new(move |_| {
             Box::pin(async move {
                 let ArchiveSnapshot { manifest, mut holds } = entries.await;
-                let mut spans = manifest.spans();
-                let description = match OptionFuture::from(spellings).await {
-                    Some(list) => {
-                        spans.extend(list.manifest.spans());
-                        holds.add(&list.holds);
-                        let described: WithSpellings = (manifest, now, program, list.manifest);
-                        encode(&described)
-                    }
-                    None if expires => encode(&(&manifest, now)),
-                    None => encode(&manifest),
+                let list = OptionFuture::from(spellings).await.inspect(|list| holds.add(&list.holds));
+                let describe = |range| {
+                    let manifest = manifest.within(range, &tokens);
+                    let mut spans = manifest.spans();
+                    let description = match list.as_ref().map(|list| list.manifest.within(range, &tokens)) {
+                        Some(list) => {
+                            spans.extend(list.spans());
+                            let described: WithSpellings = (manifest, now, program.clone(), list);
+                            encode(&described)
+                        }
+                        None if expires => encode(&(&manifest, now)),
+                        None => encode(&manifest),
+                    };
+                    (range, description, spans)
                 };
-                Durable { tokens, description, spans, holds }
+                Durable { ranges: tokens.ranges().map(describe).collect(), holds }
             })
         }))
     }
@@ -260,7 +264,7 @@ impl<K: Key, V: Data> Contents for Cold<K, V> {
 
     async fn check_saved(&self, descriptions: &[Bytes]) -> Result<()> {
         let (storage, tokens, Described { manifests, .. }) =
-            (&self.context.storage, self.context.tokens(), self.decode(descriptions)?);
+            (&self.context.storage, self.context.tokens.clone(), self.decode(descriptions)?);
         self.is_inherited.set(true);
         match self.names {
             Some(_) => Ok(check_maps::<K, V>(storage, tokens, &manifests).await?),

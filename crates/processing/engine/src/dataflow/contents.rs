@@ -114,7 +114,7 @@ pub(super) fn check_entry<K: Key, V: Data>(entry: Entry<'_>) -> Result<()> {
 }
 
 pub(super) fn owns(context: &Context, key: &impl Key) -> bool {
-    context.tokens().contains(key.token(&context.tokenizer))
+    context.tokens.contains(key.token(&context.tokenizer))
 }
 
 /// A pair is placed by its first part, so any value will do for the rest. A job's own type of key may be placed by more,

@@ -5,19 +5,19 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures::task::AtomicWaker;
+use weir_catalog::Tokenizer;
 use weir_catalog::job::Epoch;
-use weir_catalog::{TokenRange, Tokenizer};
 use weir_runtime::version::ClusterVersion;
-use weir_state::{Budget, Storage};
+use weir_state::{Budget, Storage, TokenSet};
 use weir_store::AppenderOptions;
 
 use super::coroutine::Running;
 use super::keyed::Occupation;
-use crate::Environment;
 use crate::protocol::{Failure, WorkerIndex};
 use crate::report::abridged;
 use crate::time::Clock;
 use crate::worker::Watchdog;
+use crate::{Environment, Owners};
 
 /// An extent lives as long as its newest page, so small ones keep few dead pages on disk.
 const EXTENTS: AppenderOptions = AppenderOptions { roll_bytes: 16 << 20, roll_age: Duration::from_secs(120) };
@@ -30,6 +30,9 @@ pub(crate) struct Context {
     pub tokenizer: Tokenizer,
     pub here: WorkerIndex,
     pub workers: usize,
+    pub owners: Owners,
+    /// The keys that this worker owns.
+    pub tokens: TokenSet,
     /// The same on all workers of a generation.
     pub cluster_version: Cell<ClusterVersion>,
     /// Those of a worker's deployment.
@@ -52,10 +55,12 @@ pub(crate) struct Context {
     /// Counts writes and emitted records, to show whether a call has had any effect.
     effects: Cell<u64>,
     failure: RefCell<Option<Failure>>,
+    /// Whether something has failed here, and may have left state half changed.
+    pub is_damaged: Cell<bool>,
 }
 
 impl Context {
-    pub fn new(environment: &Environment, here: WorkerIndex, workers: usize) -> Rc<Context> {
+    pub fn new(environment: &Environment, here: WorkerIndex, owners: Owners) -> Rc<Context> {
         let tokenizer = environment.meta.tokenizer();
         let (storage, depot) =
             (Storage::new(environment.host.clone(), environment.depot(), tokenizer), environment.depot());
@@ -68,7 +73,9 @@ impl Context {
             environment: environment.clone(),
             tokenizer,
             here,
-            workers,
+            workers: owners.workers(),
+            tokens: owners.tokens_of(here.0),
+            owners,
             cluster_version: environment.meta.version().into(),
             identities: RefCell::default(),
             first_epoch: Epoch(1).into(),
@@ -81,12 +88,8 @@ impl Context {
             watchdog: OnceCell::new(),
             effects: Cell::new(0),
             failure: RefCell::new(None),
+            is_damaged: Cell::new(false),
         })
-    }
-
-    /// The keys that this worker owns.
-    pub fn tokens(&self) -> TokenRange {
-        TokenRange::share(self.here.0, self.workers)
     }
 
     pub fn batch_records(&self) -> usize {
@@ -133,6 +136,7 @@ impl Context {
 
     /// Only the first failure is kept: the rest follow from it.
     pub fn fail(&self, failure: Failure) {
+        self.is_damaged.update(|is_damaged| is_damaged || !matches!(failure, Failure::PeerLost(..)));
         self.failure.borrow_mut().get_or_insert(failure);
         self.waker.wake();
     }

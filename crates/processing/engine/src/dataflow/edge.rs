@@ -8,11 +8,11 @@ use weir_state::{Key, Verifier, check_type};
 
 use super::outbox::{Form, Outboxes};
 use super::{Context, Pipe};
-use crate::Data;
 use crate::exchange::{Delivery, Portion};
 use crate::pipeline::contain_panics;
 use crate::protocol::{Stage, WorkerIndex};
 use crate::report::abridged;
+use crate::{Data, Owners};
 
 /// How many recent keys are kept to find the hottest, and how many records go by between two.
 const SAMPLES: usize = 128;
@@ -103,7 +103,7 @@ impl<K: Key, V: Data> Shuffle<K, V> {
     #[inline]
     pub fn send(&self, batch: impl FnOnce(&mut Router<'_, K, V>)) {
         let mut outboxes = self.outboxes.borrow_mut();
-        batch(&mut Router { outboxes: &mut outboxes, workers: self.context.workers });
+        batch(&mut Router { outboxes: &mut outboxes, owners: &self.context.owners });
         self.heaviest.set(usize::MAX);
         // Sources stand still while an epoch closes, so a record that stays here cannot pass a barrier.
         self.arrived.extend(outboxes.staying(self.context.here).drain(..));
@@ -111,8 +111,10 @@ impl<K: Key, V: Data> Shuffle<K, V> {
 
     /// Sends each record to every worker.
     pub fn broadcast(&self, records: &mut Vec<(K, V)>) {
-        self.send(|Router { outboxes, workers }| {
-            (0..*workers).filter(|&worker| worker != self.context.here.0).for_each(|to| outboxes.copy(to, records));
+        self.send(|Router { outboxes, owners }| {
+            (0..owners.workers())
+                .filter(|&worker| worker != self.context.here.0)
+                .for_each(|to| outboxes.copy(to, records));
             outboxes.staying(self.context.here).append(records);
         });
     }
@@ -136,14 +138,14 @@ impl<K: Key, V: Data> Shuffle<K, V> {
 /// The sending end of a [`Shuffle`], for the length of a batch.
 pub(crate) struct Router<'a, K, V> {
     outboxes: &'a mut Outboxes<(K, V)>,
-    workers: usize,
+    owners: &'a Owners,
 }
 
 impl<K: Key, V: Data> Router<'_, K, V> {
     /// Sends a record to the owner of its key's `token`.
     #[inline(always)]
     pub fn send(&mut self, token: Token, key: K, value: V) {
-        self.outboxes.put(token.share(self.workers), (key, value));
+        self.outboxes.put(self.owners.of(token), (key, value));
     }
 }
 

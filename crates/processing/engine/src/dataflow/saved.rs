@@ -46,6 +46,14 @@ pub(crate) trait Saved: Any {
         Ok(())
     }
 
+    /// Gives up what may be of use to the next generation. It must not be used again.
+    fn leave(&self) -> Option<Box<dyn Any>> {
+        None
+    }
+
+    /// Takes from what an earlier generation has left whatever agrees with the checkpoint. All must have been restored.
+    fn take_over(&self, _remains: Box<dyn Any>) {}
+
     /// What it takes of the worker's memory, apart from its pages.
     fn memory_bytes(&self) -> usize {
         0
@@ -95,9 +103,8 @@ pub(crate) type Snapshot = Box<dyn FnOnce(Option<Span>) -> LocalBoxFuture<'stati
 
 /// A snapshot of one piece of state that is safe in the store.
 pub(crate) struct Durable {
-    pub tokens: TokenRange,
-    pub description: Bytes,
-    pub spans: Vec<Span>,
+    /// Each range of its keys has a description and bytes of its own, as if it were another worker's.
+    pub ranges: Vec<(TokenRange, Bytes, Vec<Span>)>,
     pub holds: Holds,
 }
 
@@ -129,10 +136,12 @@ pub(crate) async fn save(context: &Context, states: &States, rider: Option<Rider
     let (table_bytes, mut all_holds) = (context.budget.flush_as(rider).await, Holds::default());
     let mut parts = Vec::new();
     for (name, snapshot) in snapshots {
-        let Durable { tokens, description, spans, holds } = snapshot(None).await;
+        let Durable { ranges, holds } = snapshot(None).await;
         all_holds.add(&holds);
-        let extents = furthest(spans.iter().map(|span| (span.extent, span.offset + span.length)));
-        parts.push(StatePart { name, tokens, description, extents });
+        for (tokens, description, spans) in ranges {
+            let extents = furthest(spans.iter().map(|span| (span.extent, span.offset + span.length)));
+            parts.push(StatePart { name: name.clone(), tokens, description, extents });
+        }
     }
     Ok(SavedState { parts, holds: all_holds, table_bytes })
 }

@@ -59,7 +59,7 @@ pub struct BuiltShare(Manifest);
 impl Import {
     /// Whether `key` is in this share.
     pub fn owns(&self, key: &impl Key) -> bool {
-        self.context.tokens().contains(key.token(&self.context.tokenizer))
+        self.context.tokens.contains(key.token(&self.context.tokenizer))
     }
 
     /// The job's [`State`](crate::State) that is called `operator/name`, or its broadcast table of that name.
@@ -99,7 +99,7 @@ impl Import {
             keys.into_iter().filter(|key| self.owns(key)).map(|key| (key.token(tokenizer), key)).collect();
         keys.sort_unstable();
         keys.dedup();
-        let mut writer = BulkWriter::new(storage, self.context.tokens(), cold.options);
+        let mut writer = BulkWriter::new(storage, self.context.tokens.hull(), cold.options);
         for (done, (_, key)) in keys.iter().enumerate() {
             writer.add(key, slots(key)).await;
             (self.progress)(done as f64 / keys.len() as f64);
@@ -191,7 +191,7 @@ pub async fn build_share(
     progress: impl Fn(f64) + 'static,
     fill: impl AsyncFnOnce(&Import) -> Result<()>,
 ) -> Result<(BuiltShare, Holds)> {
-    let context = Context::new(environment, WorkerIndex(share), shares);
+    let context = Context::new(environment, WorkerIndex(share), crate::Owners::equal(shares));
     let shares_of_a_worker = shares.div_ceil(environment.settings.workers.max(1));
     context.budget.limit_to(environment.settings.memory_budget as usize / shares_of_a_worker);
     let (dataflow, (opened, backlogs, holds, start, is_foreign, added_fields, imported)) =

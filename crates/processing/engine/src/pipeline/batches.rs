@@ -134,6 +134,11 @@ impl Pipeline {
         (self.context().here.0, self.context().workers)
     }
 
+    /// Which worker owns which keys.
+    pub fn owners(&self) -> crate::Owners {
+        self.context().owners.clone()
+    }
+
     /// The epoch with which this generation begins. Each of its later ones is one higher.
     pub fn first_epoch(&self) -> Epoch {
         self.context().first_epoch.get()

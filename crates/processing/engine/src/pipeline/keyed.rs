@@ -78,7 +78,7 @@ impl<K: Key, V: 'static> Keyed<K, V> {
         let mut placed = self.placed();
         let (codec, (name, input)) = (placed.codec.take(), Keyed(Route::Laid(placed)).lead_to(name));
         let pipeline = input.pipeline.clone();
-        let mut setup = Setup::new(&pipeline, name.clone(), input.stage, pipeline.context().tokens());
+        let mut setup = Setup::new(&pipeline, name.clone(), input.stage, pipeline.context().tokens.clone());
         setup.outlets = input.pipe.trace.outlets.borrow().clone();
         let states_before = pipeline.dataflow().states.len();
         let operator = build(&mut setup);

@@ -72,7 +72,7 @@ impl<K: Key> Maps<K> {
 
     /// Whether this worker owns `key`.
     pub fn owns(&self, key: &K) -> bool {
-        self.cold.context.tokens().contains(key.token(&self.cold.context.tokenizer))
+        self.cold.context.tokens.contains(key.token(&self.cold.context.tokenizer))
     }
 
     /// Announces a [`Maps::get`].
@@ -164,7 +164,8 @@ impl<K: Key> Maps<K> {
             };
             let hand_over = |some| sender.send(some).map(|_| context.waker.wake());
             let pause = async || hand_over(Ok(Some(keys.take()))).await;
-            let end = scan_archive_in_steps::<K>(&context.storage, context.tokens(), &[manifest], note, pause).await;
+            let end =
+                scan_archive_in_steps::<K>(&context.storage, context.tokens.clone(), &[manifest], note, pause).await;
             hand_over(end.map(|()| None)).await;
         };
         let context = self.cold.context.clone();

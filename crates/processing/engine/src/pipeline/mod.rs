@@ -59,7 +59,7 @@ impl Job {
     }
 
     pub(crate) fn outline(&self, environment: &Environment) -> Result<(Layout, Outline), Failure> {
-        let dataflow = self.instantiate(&Context::new(environment, WorkerIndex(0), 1))?;
+        let dataflow = self.instantiate(&Context::new(environment, WorkerIndex(0), crate::Owners::equal(1)))?;
         Ok((dataflow.layout_with_leeway(environment), dataflow.outline))
     }
 }

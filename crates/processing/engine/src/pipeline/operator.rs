@@ -2,7 +2,6 @@ use std::cell::Cell;
 use std::collections::BTreeSet;
 use std::rc::Rc;
 
-use weir_catalog::TokenRange;
 use weir_state::Key;
 use weir_state::{ArchiveKind, Pages, Residency, Turn, heap_bytes};
 
@@ -152,7 +151,7 @@ pub struct Setup<O: Operator> {
 }
 
 impl<O: Operator> Setup<O> {
-    pub(super) fn new(pipeline: &Pipeline, operator: Rc<str>, stage: Stage, tokens: TokenRange) -> Setup<O> {
+    pub(super) fn new(pipeline: &Pipeline, operator: Rc<str>, stage: Stage, tokens: weir_state::TokenSet) -> Setup<O> {
         let stage = Rc::new(Cell::new(stage));
         Setup {
             pipeline: pipeline.clone(),

@@ -243,7 +243,7 @@ impl<K: Key, V: Data> Keyed<K, V> {
     ) -> SpillingBroadcast<K, S> {
         let (arrived, part) = self.send_to_all(name);
         let (pipeline, stage) = (arrived.pipeline.clone(), arrived.stage);
-        let (context, setup) = (pipeline.context(), Setup::new(&pipeline, name.into(), stage, TokenRange::ALL));
+        let (context, setup) = (pipeline.context(), Setup::new(&pipeline, name.into(), stage, TokenRange::ALL.into()));
         let values = Rc::new(Values::new(context, &setup.pages, name, Kind::SpillingBroadcast, S::heap_bytes));
         pipeline.add_state(name, values.clone());
         let copy = Rc::new(Copied { values, has_news: Cell::new(false), news: RefCell::default() });

@@ -108,7 +108,7 @@ struct Program {
 
 impl Program {
     fn new(environment: &Environment, job: &Job) -> Result<Program> {
-        let dataflow = job.instantiate(&Context::new(environment, WorkerIndex(0), 1))?;
+        let dataflow = job.instantiate(&Context::new(environment, WorkerIndex(0), crate::Owners::equal(1)))?;
         Ok(Program { layout: dataflow.layout_with_leeway(environment), dataflow })
     }
 
@@ -117,7 +117,7 @@ impl Program {
         if self.dataflow.upgrade_checks.is_empty() {
             return Ok(Dataflow::default());
         }
-        let context = Context::new(environment, WorkerIndex(0), 1);
+        let context = Context::new(environment, WorkerIndex(0), crate::Owners::equal(1));
         context.identities.replace(manifest.identities.clone());
         let dataflow = job.instantiate(&context)?;
         for name in dataflow.upgrade_checks.keys() {

@@ -329,7 +329,7 @@ impl Saved for SourceTimes {
 
     fn snapshot(&self, _bytes: &mut Vec<Bytes>) -> Option<Snapshot> {
         let description = self.frozen.take()?;
-        let durable = Durable { tokens: TokenRange::ALL, description, spans: Vec::new(), holds: Holds::default() };
+        let durable = Durable { ranges: vec![(TokenRange::ALL, description, Vec::new())], holds: Holds::default() };
         Some(Box::new(|_| Box::pin(std::future::ready(durable))))
     }
 }

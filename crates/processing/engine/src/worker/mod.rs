@@ -1,8 +1,10 @@
 //! The worker: a process that runs one share of each generation of the job.
 //!
 //! It decides nothing. It waits to be called, obeys the newest generation that it has heard of, and says
-//! when it is done or cannot go on. A rollback happens in place: the process stays, and its state is dropped.
+//! when it is done or cannot go on. A rollback happens in place: the process stays, and so does what is
+//! [`kept`] of its state.
 
+mod kept;
 mod pace;
 mod peers;
 mod readback;
@@ -21,6 +23,7 @@ use weir_health::timeouts::{ABANDONED, RIGHT_OF_WAY};
 use weir_meta::Crowd;
 use weir_runtime::{Connection, Task, faults};
 
+use self::kept::Kept;
 use self::peers::Switchboard;
 use self::readback::Readback;
 use self::share::Share;
@@ -33,10 +36,10 @@ pub async fn work(environment: Environment, job: Job) -> anyhow::Result<Infallib
     let Environment { host, meta, .. } = environment.clone();
     let address = meta.identity().address.as_ref().expect("a worker has an address");
     let mut listener = host.listen_within(meta.realm(), address, link::LARGEST_MESSAGE).await?;
-    let (newest, deployed, switchboard) = Default::default();
+    let (newest, deployed, switchboard, kept) = Default::default();
     let watchdog = Watchdog::start(&host, &meta);
     let readback = Readback::start(&environment);
-    let worker = Rc::new(Worker { environment, job, newest, deployed, switchboard, watchdog, readback });
+    let worker = Rc::new(Worker { environment, job, newest, deployed, switchboard, kept, watchdog, readback });
     let mut feeding = pin!(worker.watchdog.keep_feeding(&host, &meta));
     loop {
         tokio::select! {
@@ -51,7 +54,7 @@ pub async fn work(environment: Environment, job: Job) -> anyhow::Result<Infallib
 /// Reads `bytes` as each thing that a coordinator or a worker may be sent. This is for fuzzing.
 pub fn parse_as_every_message(bytes: &[u8]) {
     _ = postcard::take_from_bytes::<Hello>(bytes);
-    _ = postcard::take_from_bytes::<Order>(bytes);
+    _ = postcard::take_from_bytes::<Order>(bytes).map(|(order, payload)| order.with_payload(payload));
     _ = postcard::take_from_bytes::<Notice>(bytes);
     if let Ok((PeerMessage::Shipment(mut shipment, lengths), payload)) = postcard::take_from_bytes(bytes) {
         peers::fill(&mut shipment, &lengths, payload.to_vec().into());
@@ -64,6 +67,7 @@ struct Worker {
     newest: Cell<Generation>,
     deployed: RefCell<Option<Deployed>>,
     switchboard: Rc<Switchboard>,
+    kept: Rc<Kept>,
     watchdog: Arc<Watchdog>,
     readback: Rc<Readback>,
 }
@@ -103,11 +107,13 @@ impl Worker {
             Ok(Ok((Hello::Coordinator(session, _, address), _))) if session == meta.session() => {
                 self.watchdog.report_to(address);
                 let sender = Rc::new(sender);
-                while let Ok(Ok((order, _))) = host.timeout(ABANDONED, receiver.receive()).await {
+                while let Ok(Ok((order, payload))) = host.timeout(ABANDONED, receiver.receive::<Order>()).await
+                    && let Some(order) = order.with_payload(&payload)
+                {
                     self.watchdog.feed();
                     self.obey(order, &sender);
                 }
-                self.deployed.borrow_mut().take_if(|it| it.coordinator.ptr_eq(&Rc::downgrade(&sender)));
+                self.stop_if(|it| it.coordinator.ptr_eq(&Rc::downgrade(&sender)));
             }
             Ok(Ok((Hello::Peer { generation, from }, _))) if generation >= self.newest.get() => {
                 self.switchboard.offer(generation, from, (sender, receiver));
@@ -120,13 +126,22 @@ impl Worker {
         let running = self.deployed.borrow().as_ref().map(|deployed| deployed.share.clone());
         let share_of = |generation| running.as_ref().filter(|share| share.generation() == generation);
         match order {
-            Order::Ping(at) => coordinator.send(&Notice::Pong(running.as_ref().map(|it| Box::new(it.activity(at))))),
+            Order::Ping(at) => {
+                let pong = Notice::Pong(running.as_ref().map(|it| Box::new(it.activity(at))));
+                coordinator.send_with(&pong, pong.payload());
+            }
             Order::Deploy(deployment) => self.deploy(*deployment, Rc::downgrade(coordinator)),
-            Order::Stop(generation) => _ = self.deployed.borrow_mut().take_if(|_| share_of(generation).is_some()),
+            Order::Stop(generation) => self.stop_if(|_| share_of(generation).is_some()),
             Order::Inject(generation, epoch) => _ = share_of(generation).inspect(|share| share.inject(epoch)),
             Order::Completed(generation, epoch) => _ = share_of(generation).inspect(|share| share.completed(epoch)),
             Order::Curtail(generation, epoch) => _ = share_of(generation).inspect(|share| share.curtail(epoch)),
             Order::Follow(slot) => self.environment.meta.voters().follow(slot),
+        }
+    }
+
+    fn stop_if(&self, is_meant: impl FnOnce(&mut Deployed) -> bool) {
+        if self.deployed.borrow_mut().take_if(is_meant).is_some() {
+            self.kept.expire_later(&self.environment.host);
         }
     }
 
@@ -136,7 +151,7 @@ impl Worker {
             return;
         }
         self.newest.set(generation);
-        self.deployed.take();
+        self.stop_if(|_| true);
         self.readback.forget_readers();
         if let Some(workers) = deployment.crowd {
             self.environment.meta.set_crowd(Crowd(workers));
@@ -144,10 +159,11 @@ impl Worker {
         self.switchboard.hang_up_before(generation);
 
         let reporter = Reporter { coordinator: coordinator.clone(), generation };
-        let share = match Share::new(&self.environment, &self.job, &deployment, reporter.clone(), &self.watchdog) {
-            Ok(share) => share,
-            Err(failure) => return reporter.report(Progress::Failed(failure)),
-        };
+        let share =
+            match Share::new(&self.environment, &self.job, &deployment, reporter.clone(), &self.watchdog, &self.kept) {
+                Ok(share) => share,
+                Err(failure) => return reporter.report(Progress::Failed(failure)),
+            };
         let (running, switchboard) = (share.clone(), self.switchboard.clone());
         let host = self.environment.host.clone();
         let task = self.environment.host.spawn(async move {

@@ -53,7 +53,7 @@ async fn write(tree: &Rc<Tree>, file: Rc<dyn FileWriter>, buffer: &Buffer) -> Op
         }
     }
     let sequence = tree.runs.borrow().last().map_or(0, |newest| newest.saved.sequence) + 1;
-    writer.finish(tree.range, sequence).await
+    writer.finish(tree.tokens.hull(), sequence).await
 }
 
 /// If not, a delete has nothing to hide.

@@ -9,7 +9,7 @@ use weir_runtime::faults::planted;
 
 use super::run::{Run, SavedRun};
 use crate::encoding::decode;
-use crate::{Holds, Key, StateError};
+use crate::{Holds, Key, StateError, TokenSet};
 
 /// A durable snapshot of an archive.
 #[derive(Clone, Default)]
@@ -46,6 +46,16 @@ impl ArchiveManifest {
         Span::cover_by_extent(self.runs.iter().flat_map(|run| run.spans.iter().copied()))
     }
 
+    /// The part of it that lies in one `range` of its worker's `tokens`. A run may span several, and has no key between them.
+    pub fn within(&self, range: TokenRange, tokens: &TokenSet) -> ArchiveManifest {
+        let clip = |run: &SavedRun| {
+            let range = run.range.intersection(range)?;
+            let bytes = (u128::from(run.bytes) * tokens.count(range)).div_ceil(tokens.count(run.range)) as u64;
+            Some(SavedRun { range, bytes, ..run.clone() })
+        };
+        ArchiveManifest { runs: self.runs.iter().filter_map(clip).collect() }
+    }
+
     /// The worker's share of its runs' bytes.
     pub fn bytes(&self) -> u64 {
         self.runs.iter().map(|run| run.bytes).sum()
@@ -67,13 +77,13 @@ impl ArchiveManifest {
     }
 }
 
-/// The runs that a new owner of `range` starts with.
+/// The runs that a new owner of `tokens` starts with.
 pub(super) fn inherit<'a>(
     manifests: impl IntoIterator<Item = &'a ArchiveManifest>,
-    range: TokenRange,
+    tokens: &TokenSet,
 ) -> Vec<SavedRun> {
     let all = manifests.into_iter().flat_map(|manifest| &manifest.runs);
-    let mut clipped: Vec<SavedRun> = all.filter_map(|run| run.clip(range)).collect();
+    let mut clipped = Vec::from_iter(all.flat_map(|run| tokens.ranges().filter_map(|range| run.clip(range))));
     // A stable sort keeps each old owner's order, and brings runs of like age, and so of like size, together.
     clipped.sort_by_key(|run| run.sequence);
     let mut runs: Vec<SavedRun> = Vec::new();

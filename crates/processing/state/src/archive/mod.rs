@@ -37,7 +37,6 @@ use std::cell::RefCell;
 use std::rc::Rc;
 
 use futures::future::{FutureExt, LocalBoxFuture, OptionFuture, join};
-use weir_catalog::TokenRange;
 use weir_runtime::Task;
 use weir_runtime::faults::planted;
 
@@ -53,7 +52,7 @@ use self::schema::Schema;
 use self::spellings::{Heading, Put, Spellings};
 use self::tree::Tree;
 use crate::encoding::{SEAL_BYTES, Verifier, decode_whole, encode_whole, expect_end_or_note, needs_seals, seal_entry};
-use crate::{Data, Key, Storage};
+use crate::{Data, Key, Storage, TokenSet};
 
 /// What is fetched is decoded in one go, which must not hold the worker up for long.
 const LARGEST_FETCH_BYTES: usize = 8 << 20;
@@ -138,17 +137,19 @@ pub struct ArchiveUsage {
 }
 
 impl<K: Key, V: Data> Archive<K, V> {
-    /// The keys in `range`, from the manifests that all workers gave at one checkpoint, or none. Reads nothing.
+    /// The keys in `tokens`, from the manifests that all workers gave at one checkpoint, or none. Reads nothing.
     ///
     /// Later snapshots build on the same runs, so that checkpoint must stay referenced until a later one is.
     pub fn open<'a>(
         storage: &Storage,
-        range: TokenRange,
+        tokens: impl Into<TokenSet>,
         options: ArchiveOptions,
         manifests: impl IntoIterator<Item = &'a ArchiveManifest>,
     ) -> Archive<K, V> {
         let schema = Schema::of::<K, V>(storage.tokenizer, options.kind);
-        let tree = Rc::new(Tree::new(storage.clone(), range, options, schema, manifest::inherit(manifests, range)));
+        let tokens = tokens.into();
+        let runs = manifest::inherit(manifests, &tokens);
+        let tree = Rc::new(Tree::new(storage.clone(), tokens, options, schema, runs));
         let mut background = vec![storage.host.spawn(flush::run(tree.clone()))];
         background.extend((0..compaction::LANES).map(|_| storage.host.spawn(compaction::run(tree.clone()))));
         Archive {
@@ -195,7 +196,7 @@ impl<K: Key, V: Data> Archive<K, V> {
     /// Sets the value of `key` at `slot`. Between batches of puts, see [`Archive::is_full`].
     ///
     /// # Panics
-    /// If the key is outside the archive's range.
+    /// If the key is outside the archive's tokens.
     pub fn put(&mut self, key: &K, slot: u64, value: &V) {
         self.write(key, |_| (), slot, Some(value));
     }
@@ -217,7 +218,7 @@ impl<K: Key, V: Data> Archive<K, V> {
     #[inline]
     fn write(&mut self, key: &K, add_name: impl FnOnce(&mut Vec<u8>), slot: u64, value: Option<&V>) {
         let token = key.token(&self.tree.storage.tokenizer);
-        assert!(self.tree.range.contains(token), "key {key:?} belongs to another worker");
+        assert!(self.tree.tokens.contains(token), "key {key:?} belongs to another worker");
         self.scratch.clear();
         self.verifiers.0.encode(key, &mut self.scratch);
         let name_start = self.scratch.len();

@@ -3,8 +3,6 @@
 use std::cell::RefCell;
 use std::rc::Rc;
 
-use weir_catalog::TokenRange;
-
 use super::Archive;
 use super::compaction::layers;
 use super::manifest::{ArchiveManifest, inherit};
@@ -13,27 +11,27 @@ use super::position::Position;
 use super::run::Run;
 use super::schema::{ArchiveKind, Schema};
 use crate::encoding::{check_noted, check_value, decode, seal_entry, try_decode};
-use crate::{AddedFields, Data, Holds, Key, StateError, Storage, Traits};
+use crate::{AddedFields, Data, Holds, Key, StateError, Storage, TokenSet, Traits};
 
 const ENTRIES_BETWEEN_YIELDS: usize = 8192;
 
-/// Gives `visit` the encoded key, the slot and the encoded value of all that `manifests` have in `range`. A key's
+/// Gives `visit` the encoded key, the slot and the encoded value of all that `manifests` have in `tokens`. A key's
 /// highest slot comes first, and a value may end in a [note](crate::check_noted) or a [seal](crate::seal_entry).
 /// Values that have expired may be among them. This writes nothing, and keeps little in memory.
 pub async fn scan_archive<K: Key, E: From<StateError>>(
     storage: &Storage,
-    range: TokenRange,
+    tokens: impl Into<TokenSet>,
     manifests: &[ArchiveManifest],
     mut visit: impl FnMut(&[u8], u64, &[u8]) -> Result<(), E>,
 ) -> Result<(), E> {
-    scan::<K, E>(storage, range, manifests, |position, value| visit(position.key, position.slot(), value), async || ())
+    scan::<K, E>(storage, tokens, manifests, |position, value| visit(position.key, position.slot(), value), async || ())
         .await
 }
 
 /// Like [`scan_archive`], for a caller that cannot keep up. It awaits `pause` after each few MB at most, and at the end.
 pub async fn scan_archive_in_steps<K: Key>(
     storage: &Storage,
-    range: TokenRange,
+    tokens: impl Into<TokenSet>,
     manifests: &[ArchiveManifest],
     mut visit: impl FnMut(&[u8], &[u8]),
     pause: impl AsyncFnMut(),
@@ -42,31 +40,31 @@ pub async fn scan_archive_in_steps<K: Key>(
         visit(position.key, value);
         Ok(())
     };
-    scan::<K, _>(storage, range, manifests, visit, pause).await
+    scan::<K, _>(storage, tokens, manifests, visit, pause).await
 }
 
-/// Reads all that `manifests` have in `range`, and fails if this program would look for a key in another place, or
+/// Reads all that `manifests` have in `tokens`, and fails if this program would look for a key in another place, or
 /// would make something else of an entry than the one that saved it.
 pub async fn check_archive<K: Key, V: Data>(
     storage: &Storage,
-    range: TokenRange,
+    tokens: impl Into<TokenSet>,
     manifests: &[ArchiveManifest],
 ) -> Result<(), StateError> {
-    check::<K, V>(storage, range, manifests, false).await
+    check::<K, V>(storage, tokens, manifests, false).await
 }
 
 /// The same for an archive of [maps](ArchiveKind::Maps).
 pub async fn check_maps<K: Key, V: Data>(
     storage: &Storage,
-    range: TokenRange,
+    tokens: impl Into<TokenSet>,
     manifests: &[ArchiveManifest],
 ) -> Result<(), StateError> {
-    check::<K, V>(storage, range, manifests, true).await
+    check::<K, V>(storage, tokens, manifests, true).await
 }
 
 async fn check<K: Key, V: Data>(
     storage: &Storage,
-    range: TokenRange,
+    tokens: impl Into<TokenSet>,
     manifests: &[ArchiveManifest],
     has_names: bool,
 ) -> Result<(), StateError> {
@@ -88,7 +86,7 @@ async fn check<K: Key, V: Data>(
             check_value::<K, V>(position.key, value)
         }
     };
-    scan::<K, _>(storage, range, manifests, check, async || ()).await
+    scan::<K, _>(storage, tokens, manifests, check, async || ()).await
 }
 
 impl<K: Key, V: Data> Archive<K, V> {
@@ -105,10 +103,10 @@ impl<K: Key, V: Data> Archive<K, V> {
             Ok(())
         };
         let manifests = if self.needs_seals { manifests } else { return Ok(()) };
-        scan::<K, _>(&self.tree.storage, self.tree.range, manifests, seal, async || self.room().await).await
+        scan::<K, _>(&self.tree.storage, self.tree.tokens.clone(), manifests, seal, async || self.room().await).await
     }
 
-    /// Puts all that `manifests` have in its range, whose values lack the `added` fields. It must have been opened empty.
+    /// Puts all that `manifests` have in its tokens, whose values lack the `added` fields. It must have been opened empty.
     pub async fn fill_from(&mut self, manifests: &[ArchiveManifest], added: &AddedFields) -> Result<(), StateError> {
         let (tree, this) = (self.tree.clone(), RefCell::new(self));
         let put = |position: Position<'_>, mut saved: &[u8]| {
@@ -118,19 +116,19 @@ impl<K: Key, V: Data> Archive<K, V> {
             Ok(())
         };
         let room = || this.borrow().room();
-        scan::<K, _>(&tree.storage, tree.range, manifests, put, async || room().await).await
+        scan::<K, _>(&tree.storage, tree.tokens.clone(), manifests, put, async || room().await).await
     }
 }
 
 pub(super) async fn scan<K: Key, E: From<StateError>>(
     storage: &Storage,
-    range: TokenRange,
+    tokens: impl Into<TokenSet>,
     manifests: &[ArchiveManifest],
     mut visit: impl FnMut(Position<'_>, &[u8]) -> Result<(), E>,
     mut pause: impl AsyncFnMut(),
 ) -> Result<(), E> {
     let runs: Vec<_> =
-        inherit(manifests, range).into_iter().map(|it| Rc::new(Run::new(it, Holds::default()))).collect();
+        inherit(manifests, &tokens.into()).into_iter().map(|it| Rc::new(Run::new(it, Holds::default()))).collect();
     let schema = Schema::of::<K, ()>(storage.tokenizer, ArchiveKind::Slots);
     let mut merge = Merge::open(storage, &schema, &layers(&runs)).await?;
     while !merge.is_done() {

@@ -69,10 +69,14 @@ impl<K: Key, V: Data> Archive<K, V> {
         entries: &[ArchiveManifest],
         lists: Option<&[ArchiveManifest]>,
     ) -> Result<(), StateError> {
-        let Tree { storage, range, options, .. } = &*self.tree;
+        let Tree { storage, tokens, options, .. } = &*self.tree;
         let kind = ArchiveKind::Expiring(|mut listed| try_decode(&mut listed).expect(OURS));
-        let mut list =
-            Archive::open(storage, *range, ArchiveOptions { kind, retention: None, ..*options }, lists.unwrap_or(&[]));
+        let mut list = Archive::open(
+            storage,
+            tokens.clone(),
+            ArchiveOptions { kind, retention: None, ..*options },
+            lists.unwrap_or(&[]),
+        );
         list.expire(self.now());
         let reseal = self.needs_seals.then_some(reseal::<K, V> as fn(&mut Put));
         let spellings = Spellings { entries: self.tree.clone(), list, held: BTreeMap::new(), held_bytes: 0, reseal };
@@ -92,7 +96,7 @@ impl<K: Key, V: Data> Archive<K, V> {
             adopt(&spellings, found.take()).await;
             self.room().await;
         };
-        scan::scan::<K, StateError>(storage, *range, entries, note, adopt).await
+        scan::scan::<K, StateError>(storage, tokens.clone(), entries, note, adopt).await
     }
 
     /// Waits until no put is held back, which a snapshot needs. `None` if none is.

@@ -5,7 +5,6 @@ use std::collections::VecDeque;
 use std::rc::Rc;
 
 use tokio::sync::{Notify, oneshot};
-use weir_catalog::TokenRange;
 use weir_catalog::extents::BLOCK_BYTES;
 use weir_runtime::faults::planted;
 
@@ -19,7 +18,7 @@ use super::range::Gaps;
 use super::run::{Piece, Probe, Run, SavedRun};
 use super::schema::Schema;
 use super::{ArchiveOptions, ArchiveSnapshot, ArchiveUsage, Lookup, compaction};
-use crate::{Holds, Storage};
+use crate::{Holds, Storage, TokenSet};
 
 /// A buffer that holds a whole epoch saves a merge of its runs. This one holds a million of billing's entries.
 const LARGEST_BUFFER_BYTES: usize = 64 << 20;
@@ -29,7 +28,7 @@ const SMALL_BUFFER_BYTES: usize = 4 << 20;
 /// No cell stays borrowed across an `await`.
 pub struct Tree {
     pub storage: Storage,
-    pub range: TokenRange,
+    pub tokens: TokenSet,
     pub options: ArchiveOptions,
     pub schema: Rc<Schema>,
     /// Values whose deadlines are no later than this have expired.
@@ -58,17 +57,17 @@ pub struct Frozen {
 impl Tree {
     pub fn new(
         storage: Storage,
-        range: TokenRange,
+        tokens: TokenSet,
         options: ArchiveOptions,
         schema: Schema,
         runs: Vec<SavedRun>,
     ) -> Tree {
         Tree {
             storage,
-            range,
             options,
             now: Cell::new(i64::MIN),
-            active: RefCell::new(Buffer::new(range, buffer_limit(&options), schema.has_maps())),
+            active: RefCell::new(Buffer::new(tokens.hull(), buffer_limit(&options), schema.has_maps())),
+            tokens,
             schema: Rc::new(schema),
             frozen: RefCell::default(),
             runs: RefCell::new(runs.into_iter().map(|saved| Rc::new(Run::new(saved, Holds::default()))).collect()),

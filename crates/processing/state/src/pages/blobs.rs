@@ -45,6 +45,12 @@ impl Blob {
         Some(holds.clone())
     }
 
+    /// The same bytes, for somebody who will only ask where they lay.
+    pub fn without_holds(&self) -> Blob {
+        let written = |span| Blob(Rc::new(RefCell::new(Location::Written(span, Holds::default()))));
+        self.span().map_or_else(|| self.clone(), written)
+    }
+
     pub fn span(&self) -> Option<Span> {
         let Location::Written(span, _) = *self.0.borrow() else { return None };
         Some(span)

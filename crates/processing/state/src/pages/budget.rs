@@ -95,7 +95,7 @@ impl Budget {
         // So small a budget would also leave an epoch no room for output.
         let shrunk = |bytes| if planted("tables-have-little-room") { bytes / 40 } else { bytes };
         let page_limit = shrunk((bytes / PAGES_IN_A_BUDGET).clamp(LEAST_PAGE_BYTES, MOST_PAGE_BYTES));
-        let bytes = shrunk(bytes);
+        let (bytes, page_limit) = (shrunk(bytes), if planted("pages-are-small") { 256 } else { page_limit });
         Rc::new(Budget {
             storage: storage.clone(),
             blobs: Rc::new(Blobs::new(storage, writer)),
@@ -177,6 +177,16 @@ impl Budget {
     /// Brings every page into memory.
     pub async fn load_all(&self) -> Result<(), StateFailure> {
         try_join_all(self.operators().iter().map(Pages::load_all)).await.map(drop)
+    }
+
+    /// Brings back the pages of which tables have [kept](crate::Table::take_over) a part. Only then does that count as used.
+    pub async fn load_kept(&self) -> Result<(), StateFailure> {
+        try_join_all(self.operators().iter().map(Pages::load_kept)).await.map(drop)
+    }
+
+    /// What has been read in this epoch, to bring pages back.
+    pub fn read_bytes(&self) -> u64 {
+        self.cost.get().read_bytes
     }
 
     /// Work that begins now should pause for [`Budget::balance`] once more than this is [used](Budget::used).

@@ -5,8 +5,11 @@ use std::collections::BTreeMap;
 use serde::{Deserialize, Serialize};
 use weir_catalog::{TokenRange, Tokenizer};
 
-use crate::Key;
 use crate::index::Hash32;
+use crate::{Key, TokenSet};
+
+/// A worker's ranges may lie far apart, and the list of pages by top bits covers what is between them too.
+const MOST_TOP_BITS: u32 = 17;
 
 /// A key's token, and then the hash of all of it. So even keys that share a token can be in different pages.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -37,7 +40,7 @@ impl Address {
     }
 
     #[inline(always)]
-    fn token(self) -> u64 {
+    pub fn token(self) -> u64 {
         (self.0 >> 64) as u64
     }
 }
@@ -94,6 +97,8 @@ impl PageId {
 
 pub(super) struct Directory {
     all: Addresses,
+    /// How many of those tokens have keys here, less one.
+    width: u64,
     by_first: BTreeMap<Address, PageId>,
     ranges: Vec<Addresses>,
     /// The page for each value of a token's top bits. Pages are split at round addresses, so few have several.
@@ -103,10 +108,12 @@ pub(super) struct Directory {
 }
 
 impl Directory {
-    /// A single page for `all`.
-    pub fn new(all: Addresses) -> Directory {
+    /// A single page for all of `tokens`, and for what lies between them.
+    pub fn new(tokens: &TokenSet) -> Directory {
+        let (all, width) = (Addresses::from(tokens.hull()), (tokens.count(TokenRange::ALL) - 1) as u64);
         let (by_first, ranges) = (BTreeMap::from([(all.first, PageId(0))]), vec![all]);
-        let mut directory = Directory { all, by_first, ranges, by_top_bits: Vec::new(), shift: 0, lowest_top_bits: 0 };
+        let mut directory =
+            Directory { all, width, by_first, ranges, by_top_bits: Vec::new(), shift: 0, lowest_top_bits: 0 };
         directory.grow();
         directory
     }
@@ -135,7 +142,7 @@ impl Directory {
         self.ranges[page.index()].last = Address(at.0 - 1);
         self.ranges.push(range);
         self.by_first.insert(at, upper);
-        if self.by_top_bits.len() < 2 * self.ranges.len() && self.shift > 0 {
+        if self.fitting_shift() + 1 < self.shift {
             self.grow()
         } else {
             self.note(upper)
@@ -153,9 +160,13 @@ impl Directory {
         address.token().wrapping_shr(self.shift).wrapping_sub(self.lowest_top_bits) as usize
     }
 
+    fn fitting_shift(&self) -> u32 {
+        let finest = (self.all.last.token() - self.all.first.token()) >> MOST_TOP_BITS;
+        (self.width / (4 * self.ranges.len() as u64)).max(finest).checked_ilog2().unwrap_or(0)
+    }
+
     fn grow(&mut self) {
-        let width = self.all.last.token() - self.all.first.token();
-        self.shift = (width / (4 * self.ranges.len() as u64)).checked_ilog2().unwrap_or(0);
+        self.shift = self.fitting_shift();
         self.lowest_top_bits = self.all.first.token() >> self.shift;
         self.by_top_bits = vec![PageId::SEVERAL; self.top_bits(self.all.last) + 1];
         (0..self.ranges.len() as u32).for_each(|page| self.note(PageId(page)));

@@ -14,7 +14,7 @@ use std::collections::BTreeSet;
 use std::rc::{Rc, Weak};
 
 use bytes::Bytes;
-use weir_catalog::{TokenRange, Tokenizer};
+use weir_catalog::Tokenizer;
 use weir_runtime::Task;
 use weir_runtime::faults::{planted, reached};
 
@@ -26,15 +26,15 @@ pub(crate) use self::directory::{Address, Addresses};
 pub use self::queues::{Queues, RecordCodec};
 use self::reading::Incoming;
 pub use self::reading::Sweep;
-use crate::Key;
 use crate::index::Hash32;
+use crate::{Key, TokenSet};
 
 /// The pages of one operator on one worker.
 pub struct Pages {
     name: Rc<str>,
     pub(crate) budget: Rc<Budget>,
     tokenizer: Tokenizer,
-    tokens: TokenRange,
+    tokens: TokenSet,
     residency: Cell<Residency>,
     current: Cell<Option<PageId>>,
     directory: RefCell<Directory>,
@@ -110,6 +110,11 @@ pub(crate) trait Paged {
         Vec::new()
     }
 
+    /// Whether most of its part of `page` is at hand, since an earlier generation had it.
+    fn has_kept(&self, _page: PageId) -> bool {
+        false
+    }
+
     /// Brings `page` back, taking the bytes of its blobs from the front of `read`. Says whether it could.
     fn load(&mut self, _page: PageId, _range: Addresses, _read: &mut &[Bytes]) -> bool {
         true
@@ -157,16 +162,19 @@ impl Page {
 }
 
 impl Pages {
-    /// One empty page for the keys in `tokens` of the operator `name`.
-    pub fn new(budget: &Rc<Budget>, name: &str, tokens: TokenRange, residency: Residency) -> Rc<Pages> {
+    /// An empty page for each range of `tokens`, for the keys of the operator `name`.
+    ///
+    /// What lies between two ranges is a page too, which stays empty. So no saved page claims another worker's keys.
+    pub fn new(budget: &Rc<Budget>, name: &str, tokens: impl Into<TokenSet>, residency: Residency) -> Rc<Pages> {
+        let tokens = tokens.into();
         let pages = Rc::new(Pages {
             name: name.into(),
             budget: budget.clone(),
             tokenizer: budget.storage.tokenizer,
-            tokens,
             residency: Cell::new(residency),
             current: Cell::new(None),
-            directory: RefCell::new(Directory::new(tokens.into())),
+            directory: RefCell::new(Directory::new(&tokens)),
+            tokens,
             pages: RefCell::new(vec![Page::default()]),
             uses: RefCell::new(vec![0]),
             members: RefCell::default(),
@@ -178,13 +186,14 @@ impl Pages {
             incoming: Cell::default(),
             reads: RefCell::default(),
         });
+        pages.tokens.ranges().for_each(|range| pages.cut_around(range.into()));
         budget.operators.borrow_mut().push(Rc::downgrade(&pages));
         pages
     }
 
     /// The keys that it is for.
-    pub fn tokens(&self) -> TokenRange {
-        self.tokens
+    pub fn tokens(&self) -> &TokenSet {
+        &self.tokens
     }
 
     /// When pages may leave memory.
@@ -305,8 +314,12 @@ impl Pages {
     }
 
     pub(crate) fn join(&self, member: Weak<RefCell<dyn Paged>>) {
-        assert_eq!(self.pages.borrow().len(), 1, "a table is added before any is used");
+        assert_eq!(self.count(), 2 * self.tokens.ranges().len() - 1, "a table is added before any is used");
         self.members.borrow_mut().push(member);
+    }
+
+    pub(crate) fn count(&self) -> usize {
+        self.pages.borrow().len()
     }
 
     #[inline(always)]
@@ -325,10 +338,7 @@ impl Pages {
 
     /// Makes pages of exactly `range`, each of which `adopt` then gives a table's saved entries.
     pub(crate) fn restore(&self, range: Addresses, mut adopt: impl FnMut(PageId)) {
-        self.cut_before(range.first);
-        if let Some(rest) = Addresses::from(self.tokens).after(range) {
-            self.cut_before(rest.first);
-        }
+        self.cut_around(range);
         let mut rest = Some(range);
         while let Some(range) = rest {
             let page = self.spot(range.first).page;
@@ -380,6 +390,13 @@ impl Pages {
         self.budget.cost.update(|cost| PagingCost { evictions: cost.evictions + 1, ..cost });
         if !self.has_evicted.replace(true) {
             tracing::info!("the state has outgrown `worker_memory_mib`, so part of `{}` leaves memory", self.name);
+        }
+    }
+
+    fn cut_around(&self, range: Addresses) {
+        self.cut_before(range.first);
+        if let Some(rest) = Addresses::from(self.tokens.hull()).after(range) {
+            self.cut_before(rest.first);
         }
     }
 

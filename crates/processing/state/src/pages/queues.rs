@@ -63,8 +63,8 @@ impl<R> Chunk<R> {
 impl<K: Key, T: 'static> Queues<K, T> {
     /// An empty queue for each of `pages`.
     pub fn new(pages: &Rc<Pages>, codec: Option<RecordCodec<(K, T)>>) -> Rc<RefCell<Queues<K, T>>> {
-        let queues =
-            Rc::new(RefCell::new(Queues { pages: pages.clone(), codec, queues: vec![VecDeque::new()], len: 0 }));
+        let queues = (0..pages.count()).map(|_| VecDeque::new()).collect();
+        let queues = Rc::new(RefCell::new(Queues { pages: pages.clone(), codec, queues, len: 0 }));
         pages.join(Rc::<RefCell<Self>>::downgrade(&queues));
         queues
     }

@@ -157,19 +157,30 @@ impl Pages {
 
     /// Brings every page into memory.
     pub async fn load_all(self: &Rc<Self>) -> Result<(), StateFailure> {
-        self.load_each(async || Ok(())).await
+        self.load_each(|_| true, async || Ok(())).await
+    }
+
+    /// The same for those of which a table has [kept](crate::Table::take_over) a part.
+    pub(super) async fn load_kept(self: &Rc<Self>) -> Result<(), StateFailure> {
+        let is_kept = |page| {
+            let mut is_kept = false;
+            self.each_member(|member| is_kept |= member.has_kept(page));
+            is_kept
+        };
+        self.load_each(is_kept, async || Ok(())).await
     }
 
     /// The same, but pages leave again as the budget demands.
     pub async fn load_in_turn(self: &Rc<Self>) -> Result<(), StateFailure> {
-        self.load_each(async || self.settle().await).await
+        self.load_each(|_| true, async || self.settle().await).await
     }
 
     async fn load_each(
         self: &Rc<Self>,
+        is_wanted: impl Fn(PageId) -> bool,
         between: impl AsyncFn() -> Result<(), StateFailure>,
     ) -> Result<(), StateFailure> {
-        let mut sweep = self.sweep(|page| !self.is_in_memory(page));
+        let mut sweep = self.sweep(|page| !self.is_in_memory(page) && is_wanted(page));
         loop {
             match (sweep.poll_next(), self.budget.check()?) {
                 (Poll::Ready(None), ()) => return Ok(()),
@@ -219,6 +230,11 @@ impl Pages {
         servable.iter().find(|&&page| self.is_in_memory(page)).or(servable.first().filter(|_| may_load)).copied()
     }
 
+    /// Whether `page` is not in memory, and has not been asked for.
+    pub(crate) fn is_stored(&self, page: PageId) -> bool {
+        matches!(self.pages.borrow()[page.index()].presence, Presence::Stored)
+    }
+
     fn awaited(&self) -> Vec<PageId> {
         let pages = self.pages.borrow();
         self.directory.borrow().in_order().filter(|page| pages[page.index()].is_awaited()).collect()
@@ -242,8 +258,7 @@ impl Pages {
 
     fn request(self: &Rc<Self>, wanted: impl IntoIterator<Item = PageId>) {
         let (mut blobs, mut counts, mut packed) = (Vec::new(), Vec::new(), 0);
-        let is_stored = |page: &PageId| matches!(self.pages.borrow()[page.index()].presence, Presence::Stored);
-        for id in wanted.into_iter().filter(is_stored) {
+        for id in wanted.into_iter().filter(|&page| self.is_stored(page)) {
             let start = blobs.len();
             self.each_member(|member| blobs.extend(member.blobs(id)));
             let packed_bytes = blobs[start..].iter().map(|blob| blob.len()).sum();

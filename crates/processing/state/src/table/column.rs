@@ -79,6 +79,45 @@ impl Column {
         set_owner(&mut self.owners, self.len, &unowned, NO_PATCH);
     }
 
+    /// Keeps only the places of its blobs, so that their extents may be freed.
+    pub fn let_go_of_extents(&mut self) {
+        self.patches.iter_mut().for_each(|patch| patch.blob = patch.blob.without_holds());
+    }
+
+    /// The column `saved`, which has `len` places, with what this one knows about them: their owners, and which are stale.
+    ///
+    /// `None` unless this one begins with the very same patches, and no later patch has taken one of those places.
+    pub fn rolled_back(&self, saved: &Column, len: usize) -> Option<Column> {
+        let (shared, later) = self.patches.split_at_checked(saved.patches.len()).filter(|_| self.len >= len)?;
+        let is_same = |(own, saved): (&Patch, &Patch)| own.blob.span() == saved.blob.span();
+        let owners = &self.owners[..self.owners.len().min(len)];
+        let is_valid = shared.iter().zip(&saved.patches).all(is_same)
+            && later.iter().all(|patch| !owners.contains(&patch.id))
+            || planted("kept-sheet-trusts-other-patches");
+        is_valid.then(|| {
+            let mut died = [0; 256];
+            (len..self.len).for_each(|place| died[self.owner(place)] += 1);
+            let inherited = |(own, saved): (&Patch, &Patch)| Patch {
+                blob: saved.blob.clone(),
+                live: own.live - died[usize::from(own.id)],
+                ..*own
+            };
+            let patches = shared.iter().zip(&saved.patches).map(inherited).collect();
+            Column { patches, len, owners: owners.to_vec(), stale: Bitmap::full(len).extract(&self.stale) }
+        })
+    }
+
+    /// The patches that count at its stale places. Those are all, if it does not know its places.
+    pub fn blobs_of_stale(&self) -> Vec<Blob> {
+        let mut is_wanted = [self.len == 0; 256];
+        self.stale.iter().for_each(|place| is_wanted[self.owner(place)] = true);
+        self.patches.iter().filter(|patch| is_wanted[usize::from(patch.id)]).map(|patch| patch.blob.clone()).collect()
+    }
+
+    fn owner(&self, place: usize) -> usize {
+        self.owners.get(place).map_or(0, |&id| id.into())
+    }
+
     /// Makes the patches right about the first `len` places, with one more that `write` makes.
     ///
     /// With short epochs that happens to every sheet every second, so the work follows the changes and not the patches.
@@ -228,6 +267,33 @@ impl<T: Data> Codec<T> {
         items.extend(beyond.into_iter().flatten());
         self.release_buffers(patches.iter().map(Bytes::len).sum());
         if items.len() == len { Ok((items, all_places)) } else { Err(invalid::<T, _>(())) }
+    }
+
+    /// Gives `put` the item of each stale place of `column`, from the bytes of its [`Column::blobs_of_stale`].
+    pub fn reread(
+        &mut self,
+        column: &mut Column,
+        patches: &[Bytes],
+        mut put: impl FnMut(usize, T),
+    ) -> Result<(), StateError> {
+        let (mut items, mut all_places) = (Vec::new(), Vec::new());
+        for patch in patches.iter().rev() {
+            self.read_patch(patch, &mut items)?;
+            let (listed, mut places) = (&self.buffers.places, Bitmap::default());
+            listed.iter().for_each(|&place| places.insert(place as u32 as usize));
+            let wanted = column.stale.extract(&places);
+            for (place, item) in listed.iter().map(|&place| place as u32 as usize).zip(items.drain(..)) {
+                if wanted.contains(place) {
+                    put(place, item);
+                }
+            }
+            all_places.insert(0, places);
+        }
+        self.release_buffers(patches.iter().map(Bytes::len).sum());
+        if column.len == 0 {
+            column.set_places(all_places);
+        }
+        if column.stale.is_empty() { Ok(()) } else { Err(invalid::<T, _>(())) }
     }
 
     /// Whether any of `patches` was saved before its type had seals.

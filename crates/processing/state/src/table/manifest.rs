@@ -55,6 +55,12 @@ impl TableManifest {
         Span::cover_by_extent(self.sheets.iter().flat_map(SavedSheet::spans))
     }
 
+    /// The part of it that lies in one of its worker's ranges.
+    pub fn within(&self, tokens: TokenRange) -> TableManifest {
+        let is_within = |sheet: &&SavedSheet<Span>| sheet.range.intersection(tokens.into()).is_some();
+        TableManifest { sheets: self.sheets.iter().filter(is_within).cloned().collect() }
+    }
+
     /// How many bytes it takes to read all of it.
     pub fn bytes(&self) -> u64 {
         self.sheets.iter().flat_map(SavedSheet::spans).map(|span| span.length).sum()

@@ -6,6 +6,7 @@
 mod bitmap;
 mod column;
 mod foresight;
+mod kept;
 mod manifest;
 mod paging;
 mod places;
@@ -21,14 +22,16 @@ use std::rc::Rc;
 use self::bitmap::Bitmap;
 use self::foresight::Foresight;
 pub use self::foresight::Turn;
+pub use self::kept::Remains;
 pub use self::manifest::{TableManifest, check_table, scan_table};
 use self::paging::{Codecs, SheetCodec};
 use self::sheet::Sheet;
 use self::snapshot::Frozen;
 pub use self::snapshot::TableSnapshot;
 pub use self::weight::heap_bytes;
-use crate::pages::{Address, Addresses, PageId, Pages, Spot};
+use crate::pages::{Address, PageId, Pages, Spot};
 use crate::{Data, Key, StateError};
+use weir_catalog::Token;
 use weir_packed::prefetch;
 
 /// A sheet tells its page of a change in size once that is more than this part of it.
@@ -61,7 +64,7 @@ impl<K: Key, V: Data> Table<K, V> {
         let table = Rc::new(RefCell::new(Table {
             name: name.into(),
             pages: pages.clone(),
-            sheets: vec![Sheet::with_capacity(0)],
+            sheets: (0..pages.count()).map(|_| Sheet::with_capacity(0)).collect(),
             len: 0,
             foresight: Foresight::default(),
             lent: None,
@@ -276,7 +279,7 @@ impl<K: Key, V> Table<K, V> {
     }
 
     fn add(&mut self, address: Address, page: PageId, key: K, value: V) -> usize {
-        assert!(Addresses::from(self.pages.tokens()).contains(address), "key {key:?} belongs to another worker");
+        assert!(self.pages.tokens().contains(Token(address.token())), "key {key:?} belongs to another worker");
         self.before_change(page);
         let (weight, sheet) = (self.weight(&key, &value), &mut self.sheets[page.index()]);
         if sheet.index.is_full() {

@@ -1,6 +1,7 @@
 //! What a table does when a page is split, leaves memory, or comes back.
 
 use std::any::type_name;
+use std::mem::take;
 
 use bytes::Bytes;
 use weir_catalog::Tokenizer;
@@ -24,6 +25,9 @@ pub(super) trait SheetCodec<K, V> {
 
     /// The `len` entries that the patches of keys and those of values add up to.
     fn read(&mut self, len: usize, patches: (&[Bytes], &[Bytes])) -> Result<Unpacked<K, V>, StateError>;
+
+    /// Gives `sheet` its stale values anew, from the `patches` that count at their places.
+    fn mend(&mut self, sheet: &mut Sheet<K, V>, patches: &[Bytes]) -> Result<(), StateError>;
 
     /// What `value` points to, if `estimate` came from a sample of its items. Otherwise `estimate`.
     fn confirm_weight(&self, value: &V, estimate: usize) -> usize;
@@ -66,6 +70,10 @@ impl<K: Key, V: Data> SheetCodec<K, V> for Codecs<K, V> {
     fn read(&mut self, len: usize, patches: (&[Bytes], &[Bytes])) -> Result<Unpacked<K, V>, StateError> {
         let lacks_seals = self.keys.lack_seals(patches.0) || self.values.lack_seals(patches.1);
         Ok(Unpacked { keys: self.keys.read(len, patches.0)?, values: self.values.read(len, patches.1)?, lacks_seals })
+    }
+
+    fn mend(&mut self, sheet: &mut Sheet<K, V>, patches: &[Bytes]) -> Result<(), StateError> {
+        self.values.reread(&mut sheet.values, patches, |place, value| sheet.entries[place].1 = value)
     }
 
     fn confirm_weight(&self, value: &V, estimate: usize) -> usize {
@@ -113,7 +121,7 @@ impl<K: Key, V> Paged for Table<K, V> {
         if sheet.absent.is_some() {
             return;
         }
-        let changed = std::mem::take(&mut sheet.changed);
+        let changed = take(&mut sheet.changed);
         if !planted("eviction-forgets-what-changed") {
             sheet.marked.add(&changed);
         }
@@ -130,8 +138,11 @@ impl<K: Key, V> Paged for Table<K, V> {
     }
 
     fn blobs(&self, page: PageId) -> Vec<Blob> {
-        let sheet = &self.sheets[page.index()];
-        sheet.keys.blobs().chain(sheet.values.blobs()).collect()
+        self.kept(page).map_or_else(|| self.sheets[page.index()].blobs(), Sheet::lacking)
+    }
+
+    fn has_kept(&self, page: PageId) -> bool {
+        self.kept(page).is_some()
     }
 
     fn load(&mut self, page: PageId, range: Addresses, read: &mut &[Bytes]) -> bool {
@@ -144,7 +155,7 @@ impl<K: Key, V: Data> Table<K, V> {
     /// the worker once that is done, or has failed.
     pub fn read_copy(&self, key: &K) -> Task<Option<V>> {
         let page = self.pages.locate(key).page;
-        let (sheet, blobs) = (&self.sheets[page.index()], self.blobs(page));
+        let (sheet, blobs) = (&self.sheets[page.index()], self.sheets[page.index()].blobs());
         let absent = sheet.absent.as_ref().filter(|absent| absent.later.is_empty());
         let (len, key_blobs) = (absent.expect("the store has all of the page").len, sheet.keys.blobs().len());
         let (budget, name, key) = (self.pages.budget.clone(), self.name.clone(), key.clone());
@@ -166,6 +177,24 @@ impl<K: Key, V: Data> Table<K, V> {
 
 impl<K: Key, V> Table<K, V> {
     fn try_load(&mut self, page: PageId, range: Addresses, read: &mut &[Bytes]) -> Result<(), StateError> {
+        let mut sheet = match self.sheets[page.index()].absent.as_mut().and_then(|absent| absent.kept.take()) {
+            Some(mut kept) => self.mend(&mut kept, read).map(|()| *kept)?,
+            None => self.unpack(page, range, read)?,
+        };
+        sheet.bytes = self.sheets[page.index()].bytes;
+        self.len += sheet.entries.len();
+        let stored = std::mem::replace(&mut self.sheets[page.index()], sheet);
+        if let Some(Absent { later, later_bytes, .. }) = stored.absent {
+            self.pages.resize_queue(page, later_bytes, 0);
+            later.into_iter().for_each(|(key, value)| _ = self.set(key, value));
+        }
+        let sheet = &mut self.sheets[page.index()];
+        sheet.bytes = sheet.memory_bytes();
+        Ok(())
+    }
+
+    /// The entries in `range` of the absent sheet of `page`, whose columns it takes along if it has no others.
+    fn unpack(&mut self, page: PageId, range: Addresses, read: &mut &[Bytes]) -> Result<Sheet<K, V>, StateError> {
         let Sheet { keys, values, checksum, absent, .. } = &self.sheets[page.index()];
         let len = absent.as_ref().expect("only a page that has left comes back").len;
         let [keys, values] = [keys, values].map(|column| read.split_off(..column.blobs().len()).unwrap_or_default());
@@ -179,24 +208,16 @@ impl<K: Key, V> Table<K, V> {
                 self.put(&mut sheet, address, entry);
             }
         }
-        let mut stored = std::mem::replace(&mut self.sheets[page.index()], sheet);
-        let sheet = &mut self.sheets[page.index()];
-        sheet.bytes = stored.bytes;
-        self.len += sheet.entries.len();
+        let stored = &mut self.sheets[page.index()];
         if sheet.entries.len() == len && !lacks_seals {
             stored.keys.set_places(keys.1);
             stored.values.set_places(values.1);
-            (sheet.keys, sheet.values, sheet.marked) = (stored.keys, stored.values, stored.marked);
+            (sheet.keys, sheet.values, sheet.marked) =
+                (take(&mut stored.keys), take(&mut stored.values), take(&mut stored.marked));
         } else {
             sheet.forget_columns();
         }
-        if let Some(Absent { later, later_bytes, .. }) = stored.absent {
-            self.pages.resize_queue(page, later_bytes, 0);
-            later.into_iter().for_each(|(key, value)| _ = self.set(key, value));
-        }
-        let sheet = &mut self.sheets[page.index()];
-        sheet.bytes = sheet.memory_bytes();
-        Ok(())
+        Ok(sheet)
     }
 
     /// Two sheets, of which the second has the entries of `whole` that are in `upper`.

@@ -8,7 +8,7 @@ use super::column::Column;
 use super::places::Places;
 use crate::Key;
 use crate::index::Hash32;
-use crate::pages::{Address, Addresses};
+use crate::pages::{Address, Addresses, Blob};
 
 /// Entries side by side in the order of their insertion, with a hash index.
 // What each record needs is in the first cache line.
@@ -42,11 +42,13 @@ pub(super) struct Absent<K, V> {
     /// Entries to insert when it comes back, and the memory that they take.
     pub later: Vec<(K, V)>,
     pub later_bytes: usize,
+    /// What an earlier generation has [kept](super::kept) of it.
+    pub kept: Option<Box<Sheet<K, V>>>,
 }
 
 impl<K, V> Absent<K, V> {
     pub fn new(len: usize) -> Option<Absent<K, V>> {
-        Some(Absent { len, later: Vec::new(), later_bytes: 0 })
+        Some(Absent { len, later: Vec::new(), later_bytes: 0, kept: None })
     }
 }
 
@@ -129,6 +131,10 @@ impl<K: Key, V> Sheet<K, V> {
         self.keys = Column::default();
         self.keys.stale = Bitmap::full(self.entries.len());
         self.values = self.keys.clone();
+    }
+
+    pub fn blobs(&self) -> Vec<Blob> {
+        self.keys.blobs().chain(self.values.blobs()).collect()
     }
 
     pub fn is_saved(&self) -> bool {

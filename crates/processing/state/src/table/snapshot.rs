@@ -65,7 +65,7 @@ impl<K: Key, V> Table<K, V> {
     /// Later snapshots build on the same bytes, so that checkpoint must stay referenced until a later one is.
     pub fn restore(table: &RefCell<Table<K, V>>, manifests: &[TableManifest]) {
         let pages = table.borrow().pages.clone();
-        for saved in inherit(manifests, pages.tokens()) {
+        for saved in pages.tokens().ranges().flat_map(|range| inherit(manifests, range)) {
             let SavedSheet { range, len, checksum, bytes, due, keys, values } =
                 saved.map(|span| pages.budget.blobs.inherit(span));
             let (keys, values, due) = (Column::of(keys), Column::of(values), due.unwrap_or(i64::MAX));

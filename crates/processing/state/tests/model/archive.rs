@@ -8,12 +8,18 @@ use weir_runtime::Task;
 use weir_simulator::{Simulation, check_seeds, simulate};
 use weir_state::{Archive, ArchiveManifest, ArchiveOptions, ArchiveSnapshot, BulkWriter, Fetched, Holds, Key, Lookup};
 
-use crate::model::{World, assert_caught, assert_reached, round_trip, shares};
+use crate::model::{World, assert_caught, assert_reached, round_trip, shares, tokens_of};
 
 #[test]
 fn archives_agree_with_a_map() {
     let summary = check_seeds(0..150, story);
     assert_reached(&summary, &["archive-compacted", "archive-fetch-outlived-its-run"]);
+}
+
+#[test]
+fn archives_of_several_ranges_agree_with_a_map() {
+    let summary = check_seeds(0..60, async |simulation| story_with(simulation, 4).await);
+    assert_reached(&summary, &["archive-compacted"]);
 }
 
 #[test]
@@ -49,9 +55,14 @@ fn every_key_has_one_owner_from_120_to_119_to_1000_to_7() {
 }
 
 async fn story(simulation: Simulation) {
+    story_with(simulation, 0).await;
+}
+
+async fn story_with(simulation: Simulation, lent_cells: usize) {
     let world = World::new(&simulation, simulation.pick(&[1, 1 << 16]));
     let (keys, slots) = simulation.pick(&[(3, 8), (30, 150), (1500, 3)]);
     let mut job = Job::import(world, simulation.pick(&[1, 3]), keys, slots).await;
+    job.lent_cells = lent_cells;
     job.restore(simulation.pick(&[1, 2]));
     for _ in 0..600 {
         match job.world.below(100) {
@@ -88,6 +99,9 @@ struct Job {
     newest_slot: u64,
     retention: Option<u64>,
     archives: Vec<Archive<Name, Vec<u8>>>,
+    /// The owner of each of some equal ranges. Each has one, and so many more go to any.
+    cells: Vec<usize>,
+    lent_cells: usize,
     model: Model,
     fetching: Vec<(Wanted, Task<Fetched>)>,
     fetched: VecDeque<(Wanted, Fetched)>,
@@ -103,9 +117,22 @@ impl Job {
     /// A job whose first checkpoint was written in bulk, with most of the first `slots` slots of every key.
     async fn import(world: World, writers: usize, keys: u64, slots: u64) -> Job {
         let retention = world.simulation.chance(0.5).then_some(slots / 2 * STEP);
+        let (cells, lent_cells) = ((0..writers).collect(), 0);
         let (archives, model, fetching, fetched, checkpoints, latest) = Default::default();
-        let mut job =
-            Job { world, keys, newest_slot: slots, retention, archives, model, fetching, fetched, checkpoints, latest };
+        let mut job = Job {
+            world,
+            keys,
+            newest_slot: slots,
+            retention,
+            archives,
+            cells,
+            lent_cells,
+            model,
+            fetching,
+            fetched,
+            checkpoints,
+            latest,
+        };
         let mut names: Vec<Name> = (0..keys).map(name).collect();
         names.sort_by_key(|name| name.token(&job.world.tokenizer));
         let mut snapshots = Vec::new();
@@ -148,7 +175,7 @@ impl Job {
         let (name, slot) = self.random_slot();
         let length = if self.world.simulation.chance(0.002) { 9000 } else { self.world.below(40) };
         let value = vec![self.world.below(256) as u8; length as usize];
-        let owner = self.world.owner(&name, self.archives.len());
+        let owner = self.world.owner_of_cell(&name, &self.cells);
         let before = self.archives[owner].get(&name, slot);
         if before != Lookup::NotInMemory {
             check(before, &self.model, self.retention, &name, slot);
@@ -159,8 +186,8 @@ impl Job {
 
     fn start_fetch(&mut self) {
         let mut wanted: Wanted = (0..self.world.simulation.pick(&[1, 30])).map(|_| self.random_slot()).collect();
-        let owner = self.world.owner(&wanted[0].0, self.archives.len());
-        wanted.retain(|(name, _)| self.world.owner(name, self.archives.len()) == owner);
+        let owner = self.world.owner_of_cell(&wanted[0].0, &self.cells);
+        wanted.retain(|(name, _)| self.world.owner_of_cell(name, &self.cells) == owner);
         let fetch = self.archives[owner].fetch(wanted.iter().map(|(name, slot)| (name, *slot)));
         // Some are cancelled.
         if self.fetching.len() > 20 {
@@ -178,7 +205,7 @@ impl Job {
             }
         }
         for (name, slot) in self.fetched.iter().flat_map(|(wanted, _)| wanted) {
-            let owner = self.world.owner(name, self.archives.len());
+            let owner = self.world.owner_of_cell(name, &self.cells);
             check(self.archives[owner].get(name, *slot), &self.model, self.retention, name, *slot);
         }
         self.fetched.drain(..self.fetched.len().saturating_sub(3));
@@ -204,7 +231,11 @@ impl Job {
 
     /// Makes a checkpoint the latest, which frees the one before, and checks that it restores.
     async fn publish(&mut self, snapshots: Vec<ArchiveSnapshot>, model: Model) {
-        let manifests: Vec<_> = snapshots.iter().map(|snapshot| round_trip(&snapshot.manifest)).collect();
+        let mut manifests = Vec::new();
+        for (worker, snapshot) in snapshots.iter().enumerate() {
+            let tokens = tokens_of(worker, &self.cells);
+            manifests.extend(tokens.ranges().map(|range| round_trip(&snapshot.manifest.within(range, &tokens))));
+        }
         let spans: Vec<_> = manifests.iter().flat_map(ArchiveManifest::spans).collect();
         self.latest = (manifests, model, self.world.files.reference(&spans).expect("a snapshot's bytes were freed"));
         drop(snapshots);
@@ -226,8 +257,14 @@ impl Job {
     fn restore(&mut self, workers: usize) {
         (self.archives, self.fetching, self.fetched, self.checkpoints) = Default::default();
         let before = self.world.files.traffic();
-        let open = |range| Archive::open(&self.world.storage, range, self.options(), &self.latest.0);
-        self.archives = shares(workers).map(open).collect();
+        self.cells = (0..workers).collect();
+        for _ in 0..self.lent_cells {
+            let place = self.world.below(self.cells.len() as u64 + 1) as usize;
+            self.cells.insert(place, self.world.below(workers as u64) as usize);
+        }
+        let open =
+            |worker| Archive::open(&self.world.storage, tokens_of(worker, &self.cells), self.options(), &self.latest.0);
+        self.archives = (0..workers).map(open).collect();
         assert_eq!(self.world.files.traffic(), before);
         self.model = self.latest.1.clone();
     }

@@ -16,7 +16,9 @@ use std::time::Duration;
 
 use weir_catalog::{TokenRange, Tokenizer};
 use weir_simulator::{PlantedBug, Simulation, Summary};
-use weir_state::{Budget, Files, Holds, Key, MemoryFiles, Pages, Residency, Storage, Table, TableManifest, heap_bytes};
+use weir_state::{
+    Budget, Files, Holds, Key, MemoryFiles, Pages, Residency, Storage, Table, TableManifest, TokenSet, heap_bytes,
+};
 
 struct World {
     simulation: Simulation,
@@ -38,6 +40,10 @@ impl World {
         key.token(&self.tokenizer).share(workers)
     }
 
+    fn owner_of_cell(&self, key: &impl Key, cells: &[usize]) -> usize {
+        cells[self.owner(key, cells.len())]
+    }
+
     fn below(&self, limit: u64) -> u64 {
         self.simulation.number(0..=limit - 1)
     }
@@ -51,10 +57,10 @@ struct Owner<K, V> {
 }
 
 impl<K: Key, V: weir_state::Data> Owner<K, V> {
-    fn restore(world: &World, bytes: usize, range: TokenRange, manifests: &[TableManifest]) -> Owner<K, V> {
+    fn restore(world: &World, bytes: usize, tokens: impl Into<TokenSet>, manifests: &[TableManifest]) -> Owner<K, V> {
         let files = world.files.clone();
         let budget = Budget::new(&world.storage, bytes, move || files.writer(weir_state::Haste::Epoch));
-        let pages = Pages::new(&budget, "operator", range, Residency::WhileThereIsRoom);
+        let pages = Pages::new(&budget, "operator", tokens, Residency::WhileThereIsRoom);
         let table = Table::new(&pages, "table", heap_bytes);
         Table::restore(&table, manifests);
         Owner { budget, pages, table }
@@ -71,6 +77,11 @@ impl<K: Key, V: weir_state::Data> Owner<K, V> {
 
 fn shares(workers: usize) -> impl Iterator<Item = TokenRange> {
     (0..workers).map(move |index| TokenRange::share(index, workers))
+}
+
+/// The keys of `worker`, if `cells` has the owner of each of some equal ranges.
+fn tokens_of(worker: usize, cells: &[usize]) -> TokenSet {
+    TokenSet::of(shares(cells.len()).zip(cells).filter(|&(_, &owner)| owner == worker).map(|(range, _)| range))
 }
 
 /// A manifest as it comes back from a checkpoint.

@@ -4,10 +4,10 @@ use std::time::Duration;
 
 use weir_catalog::TokenRange;
 use weir_simulator::{Simulation, check_seeds, simulate};
-use weir_state::{Holds, Key, StateError, TableManifest, check_table, scan_table};
+use weir_state::{Holds, Key, Remains, StateError, Table, TableManifest, check_table, scan_table};
 
 use crate::model::released::Plus;
-use crate::model::{Owner, World, assert_caught, assert_reached, shares};
+use crate::model::{Owner, World, assert_caught, assert_reached, shares, tokens_of};
 
 const PLENTY: usize = 4 << 20;
 
@@ -30,6 +30,48 @@ fn bugs_in_saving_and_evicting_are_caught() {
     ] {
         assert_caught(bug, symptom, story);
     }
+}
+
+#[test]
+fn tables_that_outlive_their_generation_go_back_to_the_checkpoint() {
+    let summary = check_seeds(0..100, survivors);
+    assert_reached(&summary, &["sheet-is-kept", "kept-sheet-loses-a-new-key", "kept-sheet-loses-all-values"]);
+    for bug in
+        ["kept-sheet-forgets-the-open-epoch", "kept-sheet-trusts-other-patches", "kept-sheet-has-keys-of-another"]
+    {
+        assert_caught(bug, "differs from the model", survivors);
+    }
+}
+
+#[test]
+fn a_survivor_reads_only_the_patches_of_what_has_changed() {
+    simulate(1, async |simulation| {
+        let world = World::new(&simulation, 1 << 20);
+        let mut owner = Owner::<u64, u64>::restore(&world, 100 * PLENTY, TokenRange::ALL, &[]);
+        let change = |owner: &Owner<u64, u64>, step| {
+            (0..100_000).step_by(step).for_each(|key| _ = owner.table.borrow_mut().insert(key, world.below(1 << 40)));
+            owner.pages.split_large();
+        };
+        let mut saved = Vec::new();
+        for step in [1, 20] {
+            change(&owner, step);
+            owner.table.borrow_mut().freeze();
+            saved.push(owner.save().await);
+        }
+        let (manifests, entries) = ([saved[1].0.clone()], BTreeMap::from_iter(owner.table.borrow().iter().copied()));
+        for has_changed in [false, true] {
+            if has_changed {
+                change(&owner, 40);
+            }
+            let remains = owner.table.borrow_mut().leave().unwrap();
+            owner = Owner::restore(&world, 100 * PLENTY, TokenRange::ALL, &manifests);
+            Table::take_over(&owner.table, remains);
+            owner.budget.load_kept().await.unwrap();
+            assert!(BTreeMap::from_iter(owner.table.borrow().iter().copied()) == entries);
+            let (read, all) = (owner.budget.read_bytes(), manifests[0].bytes());
+            assert!((read > 0) == has_changed && read < all / 15, "it read {read} of {all}");
+        }
+    });
 }
 
 #[test]
@@ -110,6 +152,32 @@ async fn story(simulation: Simulation) {
     }
 }
 
+/// Workers come and go, and keep what they can through crashes, some of which come before a checkpoint is complete.
+async fn survivors(simulation: Simulation) {
+    let (keys, homes) = (simulation.pick(&[20, 2000, 10_000]), simulation.pick(&[1, 2, 4]));
+    let budget = simulation.pick(&[PLENTY / 4, 100 * PLENTY, keys as usize * 8]);
+    let (mut job, mut remains) = (Job::start(World::new(&simulation, 1), homes, keys, budget), BTreeMap::new());
+    let (changes, removals) = (simulation.pick(&[3, 300, 1000]), simulation.pick(&[0.0, 0.0, 0.001, 0.3]));
+    job.change(keys * simulation.pick(&[1, 8]), 0.0).await;
+    for _ in 0..40 {
+        job.change(job.world.below(changes), removals).await;
+        let before = std::mem::take(&mut job.latest);
+        let is_taken = simulation.chance(0.8);
+        if is_taken {
+            job.checkpoint().await;
+        }
+        let is_complete = is_taken && simulation.chance(0.8);
+        if !is_complete {
+            job.latest = before;
+        }
+        if !is_complete || simulation.chance(0.2) {
+            let stays = job.world.below(homes as u64) as usize;
+            let present = Vec::from_iter((0..homes).map(|home| home == stays || simulation.chance(0.8)));
+            job.survive(&present, &mut remains).await;
+        }
+    }
+}
+
 /// Keys that share tokens.
 type Name = (u32, u8);
 type Model = BTreeMap<Name, u64>;
@@ -119,6 +187,10 @@ struct Job {
     keys: u64,
     budget: usize,
     owners: Vec<Owner<Name, u64>>,
+    /// The owner of each of some equal ranges.
+    cells: Vec<usize>,
+    /// Which worker each owner is.
+    homes: Vec<usize>,
     model: Model,
     changed: BTreeSet<Name>,
     latest: Checkpoint,
@@ -133,8 +205,8 @@ struct Checkpoint {
 
 impl Job {
     fn start(world: World, workers: usize, keys: u64, budget: usize) -> Job {
-        let (owners, model, changed, latest) = Default::default();
-        let mut job = Job { world, keys, budget, owners, model, changed, latest };
+        let (owners, cells, homes, model, changed, latest) = Default::default();
+        let mut job = Job { world, keys, budget, owners, cells, homes, model, changed, latest };
         job.restore(workers);
         job
     }
@@ -146,7 +218,7 @@ impl Job {
         keys.sort_by_cached_key(|key| key.token(&self.world.tokenizer));
         let balanced_one_in = self.world.simulation.pick(&[16, 16, 1000]);
         for key in keys {
-            let (owner, value) = (&self.owners[self.world.owner(&key, self.owners.len())], self.world.below(1 << 40));
+            let (owner, value) = (&self.owners[self.world.owner_of_cell(&key, &self.cells)], self.world.below(1 << 40));
             if value % balanced_one_in == 0 {
                 owner.budget.balance().unwrap_or_else(|error| panic!("a restore differs from the model: {error}"));
             }
@@ -226,5 +298,35 @@ impl Job {
         self.owners = shares(workers).map(restore).collect();
         self.model = self.latest.model.clone();
         self.changed.clear();
+        (self.cells, self.homes) = ((0..workers).collect(), (0..workers).collect());
+    }
+
+    /// Restores on the workers that are `present`, which borrow the others' keys. Each takes over what it last had.
+    async fn survive(&mut self, present: &[bool], remains: &mut BTreeMap<usize, Remains<Name, u64>>) {
+        for (home, owner) in self.homes.iter().zip(std::mem::take(&mut self.owners)) {
+            remains.extend(owner.table.borrow_mut().leave().map(|left| (*home, left)));
+        }
+        self.homes = (0..present.len()).filter(|&home| present[home]).collect();
+        let owner = |cell: usize| self.homes.binary_search(&(cell / 3)).unwrap_or(cell % self.homes.len());
+        self.cells = (0..3 * present.len()).map(owner).collect();
+        (self.model, self.changed) = (self.latest.model.clone(), BTreeSet::new());
+        for (number, home) in self.homes.iter().enumerate() {
+            let tokens = tokens_of(number, &self.cells);
+            let owner = self.owners.push_mut(Owner::restore(&self.world, self.budget, tokens, &self.latest.manifests));
+            remains.remove(home).into_iter().for_each(|left| Table::take_over(&owner.table, left));
+            // Otherwise they come back as they are needed, unless this generation ends first.
+            if self.world.simulation.chance(0.7) {
+                owner
+                    .budget
+                    .load_kept()
+                    .await
+                    .unwrap_or_else(|error| panic!("a restore differs from the model: {error}"));
+            }
+            let table = owner.table.borrow();
+            let is_right = |(key, value): &(Name, u64)| {
+                self.model.get(key) == Some(value) && self.world.owner_of_cell(key, &self.cells) == number
+            };
+            assert!(table.iter().all(is_right), "a table differs from the model");
+        }
     }
 }

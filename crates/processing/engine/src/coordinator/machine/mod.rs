@@ -38,6 +38,7 @@ use self::switch::Switch;
 use self::timeliness::Timeliness;
 use super::brokers::Brokers;
 use super::busy::Busy;
+use super::claims::Claims;
 use super::freshness::Freshness;
 use super::probe::Probe;
 use super::roster::{Member, Roster};
@@ -57,7 +58,10 @@ pub(super) struct Coordinator {
     parts: BTreeSet<String>,
     /// Whether all of its sinks [can overlap](crate::Sink::can_overlap).
     pub can_overlap: bool,
+    /// Whether the cluster's version lets a worker own several ranges.
+    pub can_lend_keys: bool,
     roster: Roster,
+    claims: Claims,
     phase: Phase,
     /// That of the plan.
     revision: Revision,
@@ -184,9 +188,11 @@ impl Coordinator {
         let is_planned = assignment.handed_over_at.is_some_and(|last| last.0 + 1 == claimed.0);
         let mut coordinator = Coordinator {
             roster: Roster::new(settings.workers, is_first_start || is_planned),
+            claims: Claims::default(),
             settings,
             parts,
             can_overlap: false,
+            can_lend_keys: false,
             phase: Phase::Preparing { recovered: None, not_before: now },
             revision: assignment.revision,
             switch: None,
@@ -320,8 +326,15 @@ impl Coordinator {
                 let (generation, checkpoint) = recovered.take().expect("there is no deadline before recovery");
                 let run = Run::new(generation, self.roster.choose(), &checkpoint);
                 let routes = Routes::new(run.members.len(), self.settings.most_direct_workers);
-                let deployments =
-                    run.deployments(routes, patience, self.crowd, &checkpoint, &self.parts, &self.stalls.brokers);
+                let owners = self.can_lend_keys.then(|| self.claims.deal(&self.roster.places, &run.members));
+                let deployments = run.deployments(
+                    (routes, owners),
+                    patience,
+                    self.crowd,
+                    &checkpoint,
+                    &self.parts,
+                    &self.stalls.brokers,
+                );
                 self.readers = Some(run.readers(&deployments));
                 for (member, deployment) in run.members.iter().zip(deployments) {
                     self.effects.push_back(Effect::Send(member.session, Order::Deploy(Box::new(deployment))));

@@ -57,6 +57,9 @@ impl Coordinator {
             if slow.is_none() || has_newcomer {
                 self.change(now, "more workers are available".to_owned());
             }
+        } else if slow.is_none() && self.claims.are_partial() && self.report.committed > run.first_epoch {
+            faults::reached("worker-takes-back-more-keys");
+            self.change(now, "a worker that has returned takes back more of its keys".to_owned());
         }
     }
 

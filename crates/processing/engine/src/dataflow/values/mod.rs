@@ -49,7 +49,7 @@ impl<K: Key, V: Data> Values<K, V> {
 
     /// A table of this worker's keys that never leaves memory.
     pub fn resident(context: &Rc<Context>, name: &str) -> Values<K, V> {
-        let pages = Pages::new(&context.budget, name, context.tokens(), Residency::Always);
+        let pages = Pages::new(&context.budget, name, context.tokens.clone(), Residency::Always);
         Values::new(context, &pages, name, Kind::Keyed, heap_bytes)
     }
 

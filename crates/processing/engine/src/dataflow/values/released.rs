@@ -43,7 +43,9 @@ impl Released {
     /// Puts all of this worker's entries into the pages of `values`, which the next snapshot then writes.
     pub async fn convert<K: Key, V: Data>(&self, values: &Values<K, V>) -> Result<()> {
         let mut insert = |key, value| values.insert_restored(key, value);
-        self.scan(&values.context, values.pages.tokens(), &mut insert, Some(&values.pages)).await?;
+        for range in values.pages.tokens().ranges() {
+            self.scan(&values.context, range, &mut insert, Some(&values.pages)).await?;
+        }
         Ok(values.pages.settle().await?)
     }
 

@@ -1,5 +1,6 @@
 //! A table as checkpoints and tools see it.
 
+use std::any::Any;
 use std::rc::Rc;
 
 use anyhow::Result;
@@ -73,14 +74,17 @@ impl<K: Key, V: Data> Saved for Values<K, V> {
         added: &AddedFields,
     ) -> Result<()> {
         self.restore(Vec::new(), memory).await?;
-        let tokens = self.pages.tokens();
-        let (bytes, most_pieces) = match self.decode(&descriptions)? {
-            Described::Pages(manifests) => (manifests.iter().map(TableManifest::bytes).sum(), usize::MAX),
-            Described::Released(released) => released.size(tokens),
+        let described = self.decode(&descriptions)?;
+        let pieces_of = |range| {
+            let (bytes, most_pieces) = match &described {
+                Described::Pages(manifests) => (manifests.iter().map(|it| it.within(range).bytes()).sum(), usize::MAX),
+                Described::Released(released) => released.size(range),
+            };
+            pieces(&self.context, range, bytes, most_pieces)
         };
         let mut insert =
             |mut entry: Entry<'_>| self.insert_restored(decode(&mut entry.key)?, decode(&mut entry.value)?);
-        for piece in pieces(&self.context, tokens, bytes, most_pieces) {
+        for piece in self.pages.tokens().ranges().flat_map(pieces_of) {
             scan_adding_fields(self, (&descriptions, added), piece, &mut insert).await?;
             self.pages.settle().await?;
         }
@@ -92,6 +96,16 @@ impl<K: Key, V: Data> Saved for Values<K, V> {
             self.pages.load_in_turn().await?;
         }
         Ok(())
+    }
+
+    fn leave(&self) -> Option<Box<dyn Any>> {
+        Some(Box::new(self.table.try_borrow_mut().ok()?.leave()?))
+    }
+
+    fn take_over(&self, remains: Box<dyn Any>) {
+        if let Ok(remains) = remains.downcast() {
+            Table::take_over(&self.table, *remains);
+        }
     }
 
     fn pages(&self) -> Option<&Rc<Pages>> {
@@ -111,12 +125,15 @@ impl<K: Key, V: Data> Saved for Values<K, V> {
     /// All copies of a broadcast table are restored from one. The others name their files too, since they still use them.
     fn snapshot(&self, _bytes: &mut Vec<Bytes>) -> Option<Snapshot> {
         let (snapshot, is_saved_here) = (self.table.borrow_mut().snapshot(), self.is_saved_here());
-        let tokens = self.pages.tokens();
+        let tokens = self.pages.tokens().clone();
         (is_saved_here || !snapshot.is_empty()).then_some(())?;
         Some(Box::new(move |_| {
             let (manifest, holds) = snapshot.finish();
-            let description = encode(&(TAG, is_saved_here.then_some(&manifest)));
-            Box::pin(std::future::ready(Durable { tokens, description, spans: manifest.spans(), holds }))
+            let describe = |range| {
+                let manifest = manifest.within(range);
+                (range, encode(&(TAG, is_saved_here.then_some(&manifest))), manifest.spans())
+            };
+            Box::pin(std::future::ready(Durable { ranges: tokens.ranges().map(describe).collect(), holds }))
         }))
     }
 }
@@ -137,11 +154,14 @@ impl<K: Key, V: Data> Contents for Values<K, V> {
     }
 
     async fn check_saved(&self, descriptions: &[Bytes]) -> Result<()> {
-        let (storage, tokens) = (&self.context.storage, self.pages.tokens());
-        match self.decode(descriptions)? {
-            Described::Pages(manifests) => Ok(check_table::<K, V>(storage, tokens, &manifests).await?),
-            Described::Released(released) => released.check::<K, V>(storage, tokens).await,
+        let (storage, described) = (&self.context.storage, self.decode(descriptions)?);
+        for range in self.pages.tokens().ranges() {
+            match &described {
+                Described::Pages(manifests) => check_table::<K, V>(storage, range, manifests).await?,
+                Described::Released(released) => released.check::<K, V>(storage, range).await?,
+            }
         }
+        Ok(())
     }
 
     fn check_entry(&self, entry: Entry<'_>) -> Result<()> {

@@ -3,6 +3,7 @@
 //! A key's timers are one value, so that they lie in the key's page. But layouts, exports and the checkpoints of 0.1.0
 //! know a table with one entry for each pair of key and time.
 
+use std::any::Any;
 use std::rc::Rc;
 
 use anyhow::Result;
@@ -42,7 +43,9 @@ impl<K: Key> Saved for SavedTimers<K> {
         }
         let pages = &self.times.pages;
         let mut load = |entry: Entry<'_>| self.load(entry).inspect(|()| pages.split_large());
-        self.pairs.scan(&descriptions, pages.tokens(), &mut load).await?;
+        for range in pages.tokens().ranges() {
+            self.pairs.scan(&descriptions, range, &mut load).await?;
+        }
         Ok(pages.settle().await?)
     }
 
@@ -52,6 +55,14 @@ impl<K: Key> Saved for SavedTimers<K> {
 
     fn pages(&self) -> Option<&Rc<Pages>> {
         self.times.pages()
+    }
+
+    fn leave(&self) -> Option<Box<dyn Any>> {
+        self.times.leave()
+    }
+
+    fn take_over(&self, remains: Box<dyn Any>) {
+        self.times.take_over(remains);
     }
 
     fn freeze(&self) {

@@ -6,7 +6,7 @@ use std::task::Poll;
 use std::time::Duration;
 
 use futures::future::LocalBoxFuture;
-use weir_runtime::faults::reached;
+use weir_runtime::faults::{planted, reached};
 use weir_state::{StateError, StateFailure};
 
 use super::{Share, buffered_bytes};
@@ -21,31 +21,62 @@ const BUFFER_BYTES: u64 = 32 << 20;
 const BUDGET_PER_OUTPUT: u64 = 8;
 /// Less than this comes back quickly enough as records ask for it.
 const LEAST_READ_AHEAD_BYTES: usize = 16 << 20;
+/// Reading and decoding this much takes about as long as the rest of a new generation's start.
+const LARGE_SHARE_BYTES: usize = 64 << 20;
 /// The pages may be idle, so this is the most that reading them ahead can add to a recovery.
 const LONGEST_READ_AHEAD: Duration = Duration::from_secs(2);
 
+/// Only now is it certain that no task will take a snapshot of the state.
+impl Drop for Share {
+    fn drop(&mut self) {
+        if !self.context.is_damaged.get() {
+            self.kept.take_in(&self.dataflow.get_mut().states);
+        }
+    }
+}
+
 impl Share {
-    /// Brings a large state back into memory before the first record, if all of it fits.
+    /// Before the first record, brings back what the worker has kept, and the rest of a large state, if all of it fits.
     ///
     /// Left to the records, operators would come back one after another, over two epochs that cover next to nothing.
     /// See `journal/where-the-time-goes.md`.
     pub(super) async fn read_ahead(&self) -> Result<(), Failure> {
         let (context, budget) = (&self.context, &self.context.budget);
         self.share_out_memory(&self.dataflow.borrow());
-        if budget.usage().absent_bytes < LEAST_READ_AHEAD_BYTES || !budget.has_room_for_all() {
+        let (remains, began) = (self.kept.take(), self.now());
+        if !budget.has_room_for_all() {
             return Ok(());
         }
-        reached("restore-reads-ahead");
-        budget.postpone_compaction();
-        let mut loading = pin!(budget.load_all());
-        // The budget keeps a failure of its own, which the first round reports.
-        let loading = poll_fn(|task| {
-            match contain_panics(context, || context.call_as(&self.pager, || loading.as_mut().poll(task))) {
-                Ok(step) => step.map(|_| Ok(())),
-                Err(failure) => Poll::Ready(Err(failure)),
-            }
-        });
-        context.environment.host.timeout(LONGEST_READ_AHEAD, loading).await.unwrap_or(Ok(()))
+        let is_large = budget.usage().absent_bytes >= LEAST_READ_AHEAD_BYTES;
+        contain_panics(context, || context.call_as(&self.pager, || remains.hand_to(&self.dataflow.borrow().states)))?;
+        self.load(budget.load_kept()).await?;
+        if is_large {
+            reached("restore-reads-ahead");
+            budget.postpone_compaction();
+            let (kept_bytes, loading) = (budget.usage().memory_bytes, self.load(budget.load_all()));
+            context.environment.host.timeout(LONGEST_READ_AHEAD, loading).await.unwrap_or(Ok(()))?;
+            let (memory_bytes, read_bytes) = (budget.usage().memory_bytes, budget.read_bytes());
+            let took_ms = (self.now() - began).as_millis() as u64;
+            tracing::info!(memory_bytes, kept_bytes, read_bytes, took_ms, "the state is back in memory");
+        }
+        Ok(())
+    }
+
+    /// The budget keeps a failure of its own, which the first round reports.
+    async fn load(&self, loading: impl Future<Output = Result<(), StateFailure>>) -> Result<(), Failure> {
+        let (context, mut loading) = (&self.context, pin!(loading));
+        poll_fn(|task| match contain_panics(context, || context.call_as(&self.pager, || loading.as_mut().poll(task))) {
+            Ok(step) => step.map(|_| Ok(())),
+            Err(failure) => Poll::Ready(Err(failure)),
+        })
+        .await
+    }
+
+    /// Whether a worker that took all of it over at once would keep the others waiting.
+    pub(super) fn is_large(&self) -> bool {
+        let (budget, usage) = (&self.context.budget, self.context.budget.usage());
+        usage.memory_bytes + usage.absent_bytes >= LARGE_SHARE_BYTES && budget.has_room_for_all()
+            || planted("every-share-is-large")
     }
 
     /// Pages get what archives and output leave.

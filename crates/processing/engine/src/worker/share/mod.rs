@@ -23,6 +23,7 @@ use self::closing::Closing;
 use self::forecast::Forecast;
 use self::gauges::Meter;
 use self::headway::Waits;
+use super::kept::Kept;
 use super::pace::Pace;
 use super::peers::{Peers, Switchboard};
 use super::snapshot::{Snapshots, restore};
@@ -31,7 +32,7 @@ use crate::dataflow::{Context, Dataflow, Imported, Outline};
 use crate::exchange::{Exchange, Parcel, QueueBound};
 use crate::pipeline::contain_panics;
 use crate::protocol::{Activity, Deployment, EdgeId, Failure, Progress, Queue, Stage};
-use crate::{Environment, Job};
+use crate::{Environment, Job, Owners};
 
 /// The loop lets sockets and timers have their turn after this long, or this many rounds.
 const TIME_SLICE: Duration = Duration::from_millis(1);
@@ -51,6 +52,7 @@ pub(super) struct Share {
     /// They stay connected after a failure here, or they would report losing touch before the cause was heard.
     peers: OnceCell<Peers>,
     snapshots: Snapshots,
+    kept: Rc<Kept>,
     /// By stage.
     paces: Vec<RefCell<Pace>>,
     /// By node, for its timers.
@@ -81,9 +83,11 @@ impl Share {
         deployment: &Deployment,
         reporter: Reporter,
         watchdog: &Arc<Watchdog>,
+        kept: &Rc<Kept>,
     ) -> Result<Rc<Share>, Failure> {
         let Deployment { index, routes, epoch, next_epoch, .. } = *deployment;
-        let context = Context::new(environment, index, routes.workers());
+        let owners = deployment.owners.clone().unwrap_or_else(|| Owners::equal(routes.workers()));
+        let context = Context::new(environment, index, owners);
         context.cluster_version.set(Outline::version_of(&deployment.parts));
         context.identities.replace(deployment.identities.clone());
         context.first_epoch.set(next_epoch);
@@ -97,6 +101,7 @@ impl Share {
         let exchange = Exchange::new(index, routes, dataflow.last_stage(), bound);
         Ok(Rc::new(Share {
             peers: OnceCell::new(),
+            kept: kept.clone(),
             snapshots: Snapshots::new(&context, reporter.clone()),
             paces: vec![RefCell::new(Pace::new(context.batch_records())); usize::from(dataflow.last_stage().0) + 1],
             firing_paces: vec![RefCell::new(Pace::new(context.batch_records())); dataflow.nodes.len()],
@@ -413,6 +418,7 @@ impl Share {
             awaited: self.aligning().and_then(|stage| exchange.silent_peers(stage).next()),
             queue,
             headway: self.headway(&dataflow),
+            has_large_share: self.is_large(),
         }
     }
 

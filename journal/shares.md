@@ -1,0 +1,65 @@
+# Which keys move, and what the others keep
+
+## The problem
+
+[On 50 machines](where-the-time-goes.md), the loss of a machine cost 5.9 s of lag, that of a zone 8.0 s, and a planned move 3 to 8 s. Timers were about 1.5 s of that.
+Shares were equal ranges, so one worker fewer shifted them all. Every worker dropped its state, read and decoded a million meters, and wrote most of them again.
+
+## Who owns which keys
+
+| option | most that one worker must read, if one of 40 goes; if a zone of 8 goes | why |
+| --- | --- | --- |
+| equal ranges, as before | a whole share; a whole share | |
+| one range each, and the neighbours close the gap | half a share; half | Not built. The nearest neighbour always moves by half a share, and sets the time |
+| many small ranges for each worker, stored in the checkpoint | 1/39; a quarter | Not built. Ranges never join again, so all workers' files in the ledger would overlap for ever, and each epoch's rows would need a merge by key |
+| **a home for each worker of the plan, in eight cells that others borrow** | an eighth; a quarter | Chosen |
+
+While all workers are there, each has one range, as before. Nothing about owners is stored: a worker saves each of its ranges as if it were another worker's, so checkpoints keep their format.
+Only the order to deploy says more, and that waits for cluster version 3. A rescale changes the homes, and so still moves most keys. Partitions are dealt as before, since a reader keeps nothing that is worth more than a round trip.
+
+**The cost.** While a worker is away, borrowers have an eighth more keys. Their files in the ledger span both of their ranges, so those epochs count as overlapping: a reader merges them by key, and a lookup may open a file of each borrower.
+
+## What a worker keeps
+
+| option | why |
+| --- | --- |
+| stop at the last barrier of a planned move, and keep everything | Not built. It does nothing for a failure, and would be a second way to recover |
+| copy each value before an epoch first changes it | Not built. In billing nearly every reading is such a first change, so all readings would pay for it, and values need not be `Clone` |
+| keep the encoded bytes, and decode all again | Not built. It takes memory for ever, and saves the reading but not the decoding or the indexes |
+| **keep the decoded pages, and read again only the patches that hold a changed value** | Chosen. It costs nothing until a generation ends, and no memory |
+
+A table already knows which patch has each of its values, and which values have changed since. So no epoch or generation is compared: a value is the checkpoint's if the checkpoint lists the same spans, whose bytes never change.
+The program is the process's own, and a restored cluster has new processes. If a later snapshot or a compaction has changed the list, the page keeps its keys and its index, and reads all of its values.
+If it has lost a key, it is read whole. Nothing is kept after a panic, beyond the memory budget, or of types that can change without a mutable access.
+
+A worker that returns still has to read its share while all others wait, and it is often the slowest machine. So it takes a large share back two cells at a time.
+
+## What it gains
+
+Ten machines ran as processes on one computer, with five workers of 800,000 meters each, at 1 s. A machine was stopped for 7 s, so each borrower got a quarter of a share, as when a zone of 40 workers goes.
+The old and the new build ran at the same moment, and the computer's load was about 100 on 32 cores, so counts are better evidence than times.
+
+## What failed
+
+- **A kept page had another worker's keys.** We checked that the old page's last address lay in the page that the directory gave for its first. But for an address below all of its own, the directory gives the nearest page.
+  Two workers then released the same held usage, and a bill was wrong. One of 60 seeds of `changes` found it before the change was merged. The model test had compared values but not owners. It now does, and the bug is planted there.
+- **We expected an earlier first barrier to help.** On paper it gains a quarter of an interval only if workers catch up at three times their usual rate, so we left it.
+
+## Where it meets other features
+
+The story `moves` strikes workers and coordinators at each step of a checkpoint, and all other stories now run with kept state.
+
+| it meets | what happens |
+| --- | --- |
+| a name that is used again | Pages are found by their state's name, but count only by their spans |
+| a backup, a restore or a copy | Checkpoints are as before. What is kept holds no extent, and dies with its process |
+| compaction of state | A patch that has moved has another span, so it is read again |
+| a rescale or an upgrade of the job | After a rescale, pages that stay are kept. An upgrade starts new processes. A change of the plan ends the steps |
+| a rolling upgrade | Below version 3 shares are equal ranges, and pages are kept where those allow it |
+| a slow bucket or store | Pages that have not changed need no read. The others are waited for, as their records would |
+| a second job, or few rights | Nothing is shared between jobs |
+| a crash at each step | A generation that ends early passes on what it was given. A new coordinator gives each worker its whole home |
+
+## Not done
+
+Archives start each generation with empty caches, and exchanges with empty dictionaries, which take about 4% of the workers' time in the seconds after a failure. A slow machine still keeps all of its share or none.
