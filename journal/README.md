@@ -4,6 +4,33 @@ One file for each design decision: the problem, the options with their numbers, 
 taken on a computer that was busy with other work, and say so. [docs/performance.md](../docs/performance.md) has the
 ones to quote.
 
+## Start here
+
+These twenty explain the most, in this order:
+
+1. [000-main-job](000-main-job.md): the main job, the target, and the number that matters most.
+2. [metadata](metadata.md): one Raft group decides, and its commands apply exactly once.
+3. [extents](extents.md): the one way in which bulk data becomes durable.
+4. [old-disks](old-disks.md): how a cluster finds out that its disks have gone back in time.
+5. [log](log.md): how a record gets its offset, and how the index leaves the catalog.
+6. [ledger](ledger.md): why readers see whole epochs.
+7. [engine](engine.md): one thread, one graph, and one way to recover.
+8. [alignment](alignment.md): why barriers are quick, and why unaligned ones lost.
+9. [pages](pages.md): five ways to keep state beyond memory.
+10. [a-views-past](a-views-past.md): six failed patches, and the stored fact that ended them.
+11. [derive](derive.md): the same lesson for a job's types.
+12. [incarnations](incarnations.md): why a restore jumps, and how a copy is told from its original.
+13. [health](health.md): one judge of slow machines in place of eleven mechanisms.
+14. [counting-cost](counting-cost.md): how the price is measured.
+15. [coded-flushes](coded-flushes.md): how a reading came to cross a zone in a few bytes.
+16. [ledger-in-a-bucket](ledger-in-a-bucket.md): what belongs in a bucket, and what it costs.
+17. [where-the-time-goes](where-the-time-goes.md): each phase of a checkpoint on 50 machines, beside the hardware's limit.
+18. [simulator](simulator.md): seeded faults on the real code.
+19. [where-features-meet](where-features-meet.md): one story of all that an operator can do.
+20. [checks-that-can-fail](checks-that-can-fail.md): how we know that the tests would notice.
+
+## All entries
+
 | | |
 | --- | --- |
 | [000-main-job](000-main-job.md) | the main job, the target, and the number that matters most |
