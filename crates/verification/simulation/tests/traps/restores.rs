@@ -21,7 +21,8 @@ async fn restore_twice(simulation: &Simulation, mishap: impl AsyncFnOnce(&Cluste
     vault.copy().await;
     let restore = async || {
         vault.wipe_cluster().await;
-        vault.restore_for(Heir::default(), false).await;
+        // A drill is left the least room, so the least excess shows.
+        vault.restore_for(Heir { is_drill: true, ..Heir::default() }, false).await;
         cluster.forget_history();
     };
     let first_epoch = async || {
