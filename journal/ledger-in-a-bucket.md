@@ -83,6 +83,6 @@ Giving one zone a copy of every file would make all reads local, but would put a
 
 ## What is left
 
-- An object of state that was named below cluster version 3 has no length in the catalog. Only its checkpoint says how much of it is needed.
+- An object of state that was named below cluster version 3 has no length in the catalog. So a backup reads how much of it is needed from the manifests of the latest checkpoint and the savepoints. Having the coordinator store those lengths would have left out every cluster at version 2. The scrub, which could not mend such an object, does not notice the cut.
 - The log reads back its own objects through other commands, and the engine through the coordinator. One mechanism could serve all three.
 - A job's program that was built with 0.3.0 cannot read objects of the ledger. It needs one only if it takes over from a job in SQL whose list of views lies in the bucket.

@@ -1,6 +1,6 @@
 //! One pass: a copy of the catalog, the pieces that the place lacks, the point, and then what is no longer needed.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
@@ -9,7 +9,9 @@ use futures::{StreamExt, TryStreamExt, stream};
 use weir_catalog::Catalog;
 use weir_catalog::backups::{AnnouncePoint, NoteBackup, SpareExtents};
 use weir_catalog::extents::{BLOCK_BYTES, ExtentId, LossOf, ReportObject, Span};
+use weir_catalog::job::Job;
 use weir_catalog::timelines::Position;
+use weir_engine::stored::needed_ends;
 use weir_meta::Meta;
 use weir_runtime::Moment;
 use weir_runtime::faults::{crash_point, planted, reached};
@@ -305,7 +307,9 @@ impl<'a> Passes<'a> {
             let Some((piece, stored)) = read else { return Ok(None) };
             place.add(&Name::Piece(piece), stored).await.map(|()| Some(piece))
         };
-        let lacking = catalog.contents().flat_map(|span| lacking_pieces(&self.listing, span));
+        let ends = self.ends_of_state(catalog).await?;
+        let with_end = |span: Span| Span { length: span.length.max(*ends.get(&span.extent).unwrap_or(&0)), ..span };
+        let lacking = catalog.contents().flat_map(|span| lacking_pieces(&self.listing, with_end(span)));
         let mut copies = stream::iter(lacking).map(copy).buffered(PARALLEL_FILES);
         let (mut copied, mut released_at) = (Vec::new(), host.now());
         while let Some(piece) = copies.try_next().await? {
@@ -322,6 +326,22 @@ impl<'a> Passes<'a> {
         self.copied_bytes += blocks::stored_bytes(copied.iter().map(|piece| piece.end - piece.first).sum());
         self.listing.names.extend(copied.into_iter().map(Name::Piece));
         Ok(unread)
+    }
+
+    /// An object that was named below cluster version 3 has no length on record. The checkpoints say how much they need.
+    async fn ends_of_state(&self, catalog: &Catalog) -> Result<BTreeMap<ExtentId, u64>> {
+        let lacks_length = |extent: ExtentId| extent.is_object() && catalog.extents.confirmed_bytes(extent) == 0;
+        let jobs = catalog.jobs.slots().map(|slot| &slot.job).filter(|job| job.references().any(lacks_length));
+        let mut ends = BTreeMap::<_, u64>::new();
+        for checkpoint in jobs.flat_map(Job::checkpoints).filter(|_| !planted("backup-takes-cut-objects")) {
+            let manifest = self.copier.host.timeout(PATIENCE, self.store.read(checkpoint.manifest)).await.ok();
+            let manifest = manifest.context("a checkpoint cannot be reached: see `weir status`")?;
+            let manifest = manifest.with_context(|| format!("cannot read the checkpoint of {}", checkpoint.epoch))?;
+            for (extent, end) in needed_ends(&manifest)?.filter(|(extent, _)| lacks_length(*extent)) {
+                ends.entry(extent).and_modify(|known| *known = end.max(*known)).or_insert(end);
+            }
+        }
+        Ok(ends)
     }
 
     /// Fails unless a broker misses these objects too. The bucket's name may lead this computer to another server.
@@ -359,7 +379,7 @@ impl<'a> Passes<'a> {
     }
 }
 
-/// The pieces to write for `span`. The end of an object that was named without a length is not known until it has been read.
+/// The pieces to write for `span`. An object that was named without a length may turn out longer once it is read.
 fn lacking_pieces(listing: &Listing, span: Span) -> Vec<Piece> {
     let extent = span.extent;
     if extent.is_object() {

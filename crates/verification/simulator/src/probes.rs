@@ -48,7 +48,7 @@ impl Observer for World {
     }
 
     fn versions(&self) -> Option<weir_runtime::version::Versions> {
-        Some(self.executor.current()?.versions)
+        self.build.get().or(Some(self.executor.current()?.versions))
     }
 
     fn crash_point(&self, name: &'static str) {

@@ -134,6 +134,11 @@ impl Simulation {
         self.world.network.faults.set(faults);
     }
 
+    /// Makes every process, and the story too, that of a build with these `versions`. So a cluster is founded at their newest.
+    pub fn install(&self, versions: weir_runtime::version::Versions) {
+        self.world.build.set(Some(versions));
+    }
+
     /// Sets how many unread bytes a connection holds before its sender must wait. The default is 256 KiB.
     pub fn set_socket_buffer(&self, bytes: usize) {
         self.world.network.socket_buffer.set(bytes);

@@ -7,6 +7,8 @@ use std::rc::Rc;
 use std::task::{Context, Poll};
 use std::time::Duration;
 
+use weir_runtime::version::Versions;
+
 use crate::events::{Action, EventId, Events};
 use crate::executor::Executor;
 use crate::machine::MachineState;
@@ -24,6 +26,8 @@ pub(crate) struct World {
     pub(crate) random: RefCell<fastrand::Rng>,
     /// Each error that a wall clock has had and lost, in milliseconds, with the time at which it lost it.
     pub(crate) past_clock_errors: RefCell<Vec<(Duration, i64)>>,
+    /// If there is one, it is that of every process.
+    pub(crate) build: Cell<Option<Versions>>,
     now: Cell<Duration>,
     events: RefCell<Events>,
     trace: Cell<u64>,
@@ -41,6 +45,7 @@ impl World {
             has_story_ended: Cell::new(false),
             random: RefCell::new(fastrand::Rng::with_seed(seed).fork()),
             past_clock_errors: RefCell::default(),
+            build: Cell::new(None),
             now: Cell::default(),
             events: RefCell::default(),
             trace: Cell::new(0),

@@ -88,6 +88,11 @@ impl Job {
         self.extents.iter().copied().chain(self.pinned()).chain(staged)
     }
 
+    /// The latest checkpoint, and those of the savepoints.
+    pub fn checkpoints(&self) -> impl Iterator<Item = Checkpoint> {
+        self.latest.into_iter().chain(self.savepoints.values().flatten().map(|(savepoint, _)| savepoint.checkpoint))
+    }
+
     /// The highest of its [references](Job::references) that is an object, or else 0.
     pub fn newest_object(&self) -> ExtentId {
         self.references().filter(|extent| extent.is_object()).max().unwrap_or_default()

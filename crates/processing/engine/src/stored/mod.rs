@@ -13,6 +13,7 @@ use std::time::Duration;
 use anyhow::{Context as _, Result, bail, ensure};
 use serde::{Deserialize, Serialize};
 use weir_catalog::backups::{Closure, ReadClosure};
+use weir_catalog::extents::ExtentId;
 use weir_catalog::job::{Checkpoint, Epoch, Generation, LatestCheckpoint, ListSavepoints, Refusal};
 use weir_runtime::version::ClusterVersion;
 use weir_state::{AddedFields, StateError, StateFailure};
@@ -176,6 +177,11 @@ async fn read_savepoint(environment: &Environment, name: &str) -> Result<Manifes
     let savepoint = savepoint.ok_or_else(|| Refusal::NoSuchSavepoint(name.to_owned()))?;
     let savepoint = savepoint.with_context(|| format!("the savepoint `{name}` still waits for a checkpoint"))?;
     read(environment, savepoint.checkpoint).await
+}
+
+/// The extents that the checkpoint with this `manifest` needs, each with the end of the last bytes that it needs there.
+pub fn needed_ends(manifest: &[u8]) -> Result<impl Iterator<Item = (ExtentId, u64)> + use<>> {
+    Ok(Manifest::decode(manifest)?.ends().into_iter())
 }
 
 async fn read(environment: &Environment, checkpoint: Checkpoint) -> Result<Manifest> {

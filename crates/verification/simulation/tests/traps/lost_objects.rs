@@ -5,13 +5,19 @@ use std::rc::Rc;
 use bytes::Bytes;
 use weir_backup::{Backup, Heir, Place, Restore};
 use weir_catalog::extents::{BLOCK_BYTES, Census, ExtentId, ListOffloaded, Span};
+use weir_catalog::job::LatestCheckpoint;
+use weir_catalog::plan::ReadPlan;
 use weir_catalog::settings::Found;
-use weir_simulation::{SimulatedBucket, Trial, copier_of};
-use weir_simulator::{PlantedBug, Simulation, check_seeds};
+use weir_engine::stored::needed_ends;
+use weir_meta::Meta;
+use weir_runtime::version::{ClusterVersion, Versions};
+use weir_simulation::{Shape, SimulatedBucket, Trial, copier_of};
+use weir_simulator::{Machine, PlantedBug, Simulation, check_seeds};
+use weir_store::Store;
 use weir_store::blocks::stored_bytes;
 
 use super::offload::{offloading, offloading_from_stores, until_all_has_moved};
-use super::{MINUTE, SECOND};
+use super::{MINUTE, SECOND, processes, running};
 
 async fn objects(trial: &Trial) -> Vec<Span> {
     trial.cluster.query(ListOffloaded(ExtentId(0))).await.0
@@ -128,4 +134,38 @@ fn a_backup_that_is_the_first_to_miss_them_goes_on_and_is_restored_only_on_the_o
     };
     check_seeds(0..3, story);
     PlantedBug::new("backup-reports-no-loss", "nothing newer is backed up").assert_caught(0..3, story);
+}
+
+/// At cluster version 2 an object has no length on record, and every block that is left is sound.
+#[test]
+fn a_backup_notices_that_an_object_of_an_earlier_releases_state_is_cut() {
+    let story = async |simulation: Simulation| {
+        simulation.install(Versions { newest: ClusterVersion::SECOND, ..Versions::SOURCE });
+        let trial = running(&simulation, Shape { has_bucket: true, ..Shape::usual(2) }).await;
+        let (cluster, bucket) = (&trial.cluster, &trial.cluster.bucket);
+        simulation.sleep(MINUTE).await;
+        ["coordinator", "worker"].iter().flat_map(|role| processes(&trial, role)).for_each(|process| process.stop());
+        simulation.sleep(SECOND * 5).await;
+        assert_eq!(cluster.query(ReadPlan).await.version, ClusterVersion::SECOND);
+
+        let (meta, objects) = (Meta::join(&simulation.host(), cluster.tool()).await, bucket.clone());
+        let store = Store::new(simulation.host(), meta).with_bucket(move |_| Some(Rc::new(objects.clone())));
+        let manifest = store.read(cluster.query(LatestCheckpoint).await.unwrap().0.manifest).await.unwrap();
+        let objects = needed_ends(&manifest).unwrap().filter(|(extent, _)| extent.is_object());
+        let (object, end) = objects.max_by_key(|(_, end)| *end).expect("the state has no object");
+        let name = weir_store::object_name(cluster.tool().cluster, object);
+        let kept = stored_bytes((end - 1) / BLOCK_BYTES) as usize;
+        bucket.disguise(Some(object), Some(bucket.with_contents(|contents| contents[&name].slice(..kept))));
+
+        let place = Place::bucket(&simulation.host(), Rc::new(SimulatedBucket::new(&simulation)));
+        let back_up = async || copier_of(cluster, place.clone()).once().await;
+        let failure = format!("{:#}", back_up().await.expect_err("the backup passes for whole"));
+        assert!(failure.contains(&name), "{failure}");
+        bucket.hide(None);
+        back_up().await.unwrap();
+        cluster.machines.iter().for_each(Machine::start);
+        trial.finish().await;
+    };
+    check_seeds(0..3, story);
+    PlantedBug::new("backup-takes-cut-objects", "passes for whole").assert_caught(0..3, story);
 }
