@@ -53,6 +53,7 @@ These twenty explain the most, in this order:
 | [large-catalog](large-catalog.md) | snapshots in pieces, and scans in batches, for 1.6 million extents |
 | [paged-views](paged-views.md) | readers get what changed, in pages, and the leader never walks the ledger's runs |
 | [jobs-by-id](jobs-by-id.md) | the catalog keeps each job under an id, in the format of 0.3.0 |
+| [several-jobs](several-jobs.md) | added jobs have their own processes, epochs and budgets, and cannot hurt the first |
 | [rights-by-name](rights-by-name.md) | rights by topic and table: one check, which also keeps the record |
 | [moving-votes](moving-votes.md) | a voter's slot passes to another machine with its journal |
 | [adding-columns](adding-columns.md) | files say how many columns they have |

@@ -33,27 +33,13 @@ Two things bound the design. Programs of 0.3.0 go on sending bare commands. And 
 
 The first proposal had no answer for a job that is gone, and none for ids after a restore.
 
-## What still takes the first job for the only one
-
-`weir job add` has to deal with each of these. All call `Jobs::first` or name `JobId::FIRST`. Where a later job's command could harm the first job, it does nothing.
-
-| place | needs |
-| --- | --- |
-| `NarrowJobHold`, the topics that `Upgrade` promises, `is_all_held` | a hold for each job |
-| `DeclareInputs` | rules that belong to the topic |
-| `Enact`, `note_hand_over`, `enact_if_no_job_runs` | a plan with workers for each job |
-| `ChangeSettings`, and the ledger's retention | settings for each job |
-| a topic's `made_after` and `read_in`, and the gaps after a loss | an epoch of each job. A restore already moves every job's generation and next epoch |
-| `latest_epoch`, by which probation ends; `decided_epoch` of a backup; the epoch that an outside system reports | all jobs' epochs |
-
-Three more are not marked so. A session does not say which job it serves, so `ClaimJob` and `GiveWay` take any coordinator for a successor. `CanOutput` does not ask which job
-writes a topic. `Voters::query`, which has no session, reaches only the first job.
+[several-jobs](several-jobs.md) has what was built on this.
 
 ## Where it meets other features
 
 | it meets | what happens |
 | --- | --- |
-| a name that is used again | A job has no name yet. Its id is never given out again |
+| a name that is used again | A job's id is never given out again |
 | a restore | Every job's generation jumps, and ids skip. See `jobs/tests.rs` |
 | a rolling upgrade | Entries and replies keep their bytes. A snapshot has one more field, which is empty before version 3 |
 | a command that is given twice | The kept reply is looked up before the job is, so a repeat gets the first answer even once the job is gone |

@@ -70,7 +70,11 @@ impl Launch {
         let role = self.identity.role;
         let crowd = if role == Role::Worker { Crowd(self.workers) } else { Crowd::NONE };
         let meta = Meta::join_among(&host, self.identity.clone(), crowd).await;
-        let environment = self.environment(&host, meta).await;
+        let environment = tokio::select! {
+            biased;
+            ended = meta.ended() => return Err(ended.into()),
+            environment = self.environment(&host, meta.clone()) => environment,
+        };
         match role {
             Role::Worker => weir_engine::work(environment, job).await,
             Role::Coordinator => weir_engine::coordinate(environment, job).await,
@@ -88,8 +92,12 @@ impl Launch {
 
     /// The settings may be newer than this process's release, but then the catalog has fenced it.
     pub(crate) async fn environment(&self, host: &Host, meta: Meta) -> Environment {
-        let settings = stored::settings(&meta).await;
-        self.environment_under(&settings, host, meta)
+        let (settings, own) = (stored::settings(&meta).await, stored::job_settings(&meta).await);
+        let mut environment = self.environment_under(&settings, host, meta);
+        if let Some(own) = own {
+            environment.settings = environment.settings.of_added_job(&own);
+        }
+        environment
     }
 
     pub(crate) fn environment_under(&self, settings: &settings::Settings, host: &Host, meta: Meta) -> Environment {

@@ -88,7 +88,7 @@ impl Ledger {
     /// Makes the ledger a sink of `pipeline`. Call it once, and take every table from the result.
     pub fn new(pipeline: &Pipeline) -> Ledger {
         let ledger = Ledger::detached(pipeline.environment());
-        pipeline.sink("ledger", ledger.sink());
+        pipeline.sink(weir_catalog::jobs::LEDGER_SINK, ledger.sink());
         ledger
     }
 

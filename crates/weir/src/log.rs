@@ -6,6 +6,7 @@ mod decode;
 mod gap_list;
 mod gaps;
 mod kept;
+mod throttle;
 mod topic;
 
 use std::collections::{BTreeMap, VecDeque};
@@ -34,6 +35,7 @@ pub use self::decode::{Decoder, Origin, Rows};
 use self::gaps::Gaps;
 #[doc(hidden)]
 pub use self::kept::{Kept, Replay};
+use self::throttle::Throttle;
 pub use self::topic::Topic;
 
 /// One partition may fill a fetch: each one of old records costs the broker a query of the catalog.
@@ -148,7 +150,7 @@ pub fn locate<Decode: Decoder>(environment: &Environment, topic: &str, decode: D
                 .witnessed_by(format!("{prefix}-witness-{cluster:016x}{incarnation}"))
         }
         None => Topic::built_in(built_in_client(environment), topic, environment.settings.partitions, ignore)
-            .timed_by(&environment.meta),
+            .in_job_of(environment),
     };
     source.decoded_by(decode)
 }
@@ -291,6 +293,7 @@ impl<Decode: Decoder> Topic<Decode> {
             offsets: offsets.into_iter().collect(),
             append_time: if self.has_sound_times() { built_in_append_time } else { Batch::append_time },
             clock_errors: self.catalog.as_ref().map(|meta| KnownErrors::new(meta, &self.name)),
+            throttle: self.read_rate.clone().map(|(host, rate)| Throttle::new(host, rate)),
             decode: self.decode.clone(),
         }
     }
@@ -310,6 +313,7 @@ pub struct TopicReader<Decode> {
     offsets: Vec<(u32, i64)>,
     append_time: fn(&Batch) -> Option<i64>,
     clock_errors: Option<KnownErrors>,
+    throttle: Option<Throttle>,
     decode: Rc<Decode>,
 }
 
@@ -338,7 +342,9 @@ impl<T, Decode: Decoder<Output = T>> Reader<T> for TopicReader<Decode> {
         let mut stretch = match self.stretch.take() {
             Some(stretch) => stretch,
             None => {
+                ready!(self.throttle.as_mut().map_or(Poll::Ready(()), |throttle| throttle.poll(task)));
                 let fetched = ready!(pin!(self.consumer.next()).poll(task))?;
+                self.throttle.iter_mut().for_each(|throttle| throttle.charge(&fetched.batches));
                 Stretch {
                     doubt: self.gaps.as_ref().and_then(|gaps| gaps.check(self.offsets[fetched.index].0, &fetched)),
                     index: fetched.index,

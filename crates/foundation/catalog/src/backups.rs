@@ -350,7 +350,7 @@ impl Catalog {
 
         for machine in self.plan.wanted.machines.clone() {
             let Some(address) = stores.get(&machine.name).cloned() else { continue };
-            let node = NodeId { machine: machine.name, role: Role::Store, index: 0 };
+            let node = NodeId { machine: machine.name, role: Role::Store, index: 0, job: Default::default() };
             let build = weir_runtime::version::Versions { oldest: self.plan.version, newest: self.plan.version };
             let store =
                 Registration { node, zone: machine.zone, address: Some(address), nonce: 0, replaces: None, build };

@@ -14,7 +14,7 @@ use weir_runtime::version::{ClusterVersion, Versions, WrongVersion};
 use crate::health::Verdict;
 use crate::incarnations::{Folders, Reincarnation, Succession};
 use crate::intents::Intent;
-use crate::jobs::NoSuchJob;
+use crate::jobs::{JobId, NoSuchJob};
 use crate::sessions::{NodeId, Session, SessionId};
 use crate::timelines::{Position, Timelines, VoterRuns};
 use crate::{AnyCommand, Catalog, Command, Context, Event, InJob, Numbered};
@@ -54,6 +54,7 @@ impl Change {
     pub fn since(&self) -> ClusterVersion {
         match self {
             Change::Submit(submission) | Change::SubmitFor(_, submission) => submission.command.since(),
+            Change::Register(registration) if registration.node.job != JobId::FIRST => ClusterVersion::THIRD,
             _ => ClusterVersion::FIRST,
         }
     }
@@ -277,6 +278,9 @@ impl Catalog {
         if let Err(wrong) = self.admit(&node, build) {
             reached("older-build-is-refused");
             return Outcome::WrongVersion(wrong);
+        }
+        if let Err(missing) = self.jobs.check(node.job) {
+            return Outcome::NoSuchJob(missing);
         }
         let is_repeat = |session: &&Session| session.node == node && self.history.senders[&session.id].nonce == nonce;
         if let Some(session) = self.sessions.iter().find(is_repeat) {

@@ -36,8 +36,8 @@ const LISTENERS: &[fn(&mut Catalog, Event, &Context)] = &[
     crate::log::handle_event,
     // The ledger.
 
-    // The job.
-
+    // The jobs.
+    crate::jobs::handle_event,
     // The plan.
     crate::plan::handle_event,
     // Backups.

@@ -29,7 +29,10 @@ impl Fixture {
     }
 
     pub fn register(&mut self, machine: usize, zone: usize, role: Role, index: u32) -> SessionId {
-        let (node, address) = (NodeId { machine: machine.to_string(), role, index }, Some(Address::new("host", 1)));
+        let (node, address) = (
+            NodeId { machine: machine.to_string(), role, index, job: Default::default() },
+            Some(Address::new("host", 1)),
+        );
         let registration =
             Registration { node, zone: zone.to_string(), address, nonce: 0, replaces: None, build: Default::default() };
         match self.change(Change::Register(registration)) {

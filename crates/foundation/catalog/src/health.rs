@@ -12,11 +12,14 @@ use weir_runtime::Address;
 use weir_runtime::faults::reached;
 
 use crate::job::Epoch;
+use crate::jobs::JobId;
 use crate::sessions::{NodeId, Role, SessionId};
-use crate::{Catalog, Command, Context, Event, Query};
+use crate::{Catalog, Context, Event, JobCommand, Query};
 
 /// A verdict that comes this soon after a return is a relapse.
 const RELAPSE_MS: u64 = 60_000;
+/// For so long an added job does without a machine that it has blamed.
+const LEFT_OUT_MS: u64 = 120_000;
 
 /// All verdicts in force.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -28,6 +31,9 @@ pub struct Verdicts {
     #[serde(default)]
     returns_after_stalls: BTreeMap<String, (u64, u8)>,
     revision: u64,
+    /// The machines that each added job does without, and until when. That concerns no other process.
+    #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
+    left_out: BTreeMap<(JobId, String), u64>,
 }
 
 /// A machine with a verdict against it.
@@ -98,6 +104,7 @@ impl Verdicts {
 
     pub(crate) fn concern(&self, node: &NodeId) -> bool {
         self.suspect(&node.machine).is_some_and(|it| it.verdict.ailment != Ailment::Disk || node.role == Role::Store)
+            || node.job != JobId::FIRST && self.left_out.contains_key(&(node.job, node.machine.clone()))
     }
 
     fn enter(&mut self, machine: String, verdict: Option<Verdict>, now_ms: u64, memory_ms: u64) {
@@ -122,6 +129,8 @@ impl Verdicts {
 }
 
 /// Puts machines that hold the job up into quarantine, or begins their probation anew. No quota applies.
+///
+/// An added job may itself be at fault. So it moves only its own processes away from them, for a while.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Quarantine {
     /// The machines. One whose network or processor already has a verdict keeps that.
@@ -130,11 +139,18 @@ pub struct Quarantine {
     pub instead_of: BTreeSet<String>,
 }
 
-impl Command for Quarantine {
+impl JobCommand for Quarantine {
     type Reply = ();
 
-    fn apply(self, catalog: &mut Catalog, context: &Context) {
+    fn apply_to(self, job_id: JobId, catalog: &mut Catalog, context: &Context) {
         let (health, zero) = (&mut catalog.health, Duration::ZERO);
+        if job_id != JobId::FIRST {
+            health.left_out.retain(|(job, machine), _| *job != job_id || !self.instead_of.contains(machine));
+            health
+                .left_out
+                .extend(self.machines.into_iter().map(|it| ((job_id, it), context.running_ms + LEFT_OUT_MS)));
+            return catalog.enter_verdicts(Vec::new(), *context);
+        }
         health
             .suspects
             .retain(|machine, it| it.verdict.ailment != Ailment::Stalls || !self.instead_of.contains(machine));
@@ -171,7 +187,11 @@ impl Catalog {
     }
 }
 
-pub(crate) fn handle_event(catalog: &mut Catalog, _: Event, context: &Context) {
+pub(crate) fn handle_event(catalog: &mut Catalog, event: Event, context: &Context) {
+    let is_over = |_: &_, until_ms: &mut u64| event == Event::Tick && *until_ms <= context.running_ms;
+    if catalog.health.left_out.extract_if(.., is_over).count() > 0 {
+        catalog.enter_verdicts(Vec::new(), *context);
+    }
     let is_of_prober = catalog.sessions.get(context.session).is_some_and(|session| session.node.role == Role::Prober);
     catalog.health.revision += u64::from(is_of_prober);
 }

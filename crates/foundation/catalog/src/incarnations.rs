@@ -124,6 +124,9 @@ impl Catalog {
         self.history.timelines.leave_behind(number);
         self.plan.membership.version.incarnation = number;
         self.incarnations.losses.push(Loss { epochs: EpochGap { after: kept, next: Epoch(number) }, ends });
+        for slot in self.jobs.slots_mut().skip(1) {
+            slot.added.kept_at_losses.insert(Epoch(number), slot.decided_epoch());
+        }
         self.log.jump_to(first_offset(Epoch(number)));
         self.extents.inherit_objects(number / EPOCHS_PER_OBJECT, ownership, self.plan.version);
         self.readers.next_version();
@@ -141,7 +144,7 @@ impl Catalog {
     fn least_number(&self) -> u64 {
         let by_offsets = self.log.ends().into_iter().max().map_or(0, |end| end as u64 / OFFSETS_PER_EPOCH);
         let by_objects = self.extents.objects_named() * EPOCHS_PER_OBJECT;
-        let by_job = self.jobs.slots().map(|slot| slot.decided_epoch().0.max(slot.job.generation.0)).fold(0, u64::max);
+        let by_job = self.jobs.highest_number();
         let by_outside = self.incarnations.outside.newer.map_or(0, Trace::number).min(2 * LATEST_TIME_MS);
         by_job.max(self.incarnations.number).max(by_offsets).max(by_objects).max(by_outside) + STRIDE
     }
@@ -160,8 +163,12 @@ impl Catalog {
 
     /// The number of a job's next checkpoint.
     pub(crate) fn next_epoch(&self, job_id: JobId) -> Epoch {
-        let following = self.jobs[job_id].job.latest.map_or(Epoch(0), |latest| latest.epoch).next();
-        self.incarnations.losses.last().map_or(following, |loss| loss.epochs.next.max(following))
+        let slot = &self.jobs[job_id];
+        slot.job
+            .latest_epoch()
+            .next()
+            .max(slot.added.first_epoch)
+            .max(self.incarnations.first_epoch().unwrap_or_default())
     }
 }
 
@@ -205,6 +212,11 @@ impl Incarnations {
     /// How far the next one's number is ahead of the clock.
     fn lead(&self) -> u64 {
         (self.count + 1) * STRIDE
+    }
+
+    /// The first epoch after the latest loss.
+    pub(crate) fn first_epoch(&self) -> Option<Epoch> {
+        self.losses.last().map(|loss| loss.epochs.next)
     }
 
     /// A sink's fence is a generation, so this is what shuts a former incarnation out of PostgreSQL.

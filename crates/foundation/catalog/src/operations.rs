@@ -8,7 +8,7 @@ use crate::envelope::{ENVELOPE, Numbered, deserialize_numbered};
 use crate::jobs::JobId;
 use crate::sessions::SessionId;
 use crate::{
-    Catalog, backups, changes, counter, extents, health, incarnations, intents, job, ledger, log, pieces, plan,
+    Catalog, backups, changes, counter, extents, health, incarnations, intents, job, jobs, ledger, log, pieces, plan,
     references, sessions, settings, versions,
 };
 
@@ -317,6 +317,11 @@ commands! {
     job::SkipLost = 821 since 3,
     job::NoteLost = 822 since 3,
 
+    // Added jobs.
+    jobs::DraftJob = 1100 since 3,
+    jobs::ChangeJob = 1101 since 3,
+    jobs::RemoveJob = 1102 since 3,
+
     // Objects.
     extents::AllocateObject = 47,
     extents::NameObject = 840 since 3,
@@ -442,6 +447,11 @@ queries! {
     job::FoundedAt = 34,
     job::IdleMarksOf = 71,
     job::RunningTime = 35,
+
+    // Added jobs.
+    jobs::ListJobs = 1100 since 3,
+    jobs::ListAddedPrograms = 1101 since 3,
+    job::CurrentRelease = 1102 since 3,
 
     // Objects.
     extents::DeadObjects = 36,

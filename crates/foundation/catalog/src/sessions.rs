@@ -12,7 +12,8 @@ use siphasher::sip::SipHasher13;
 use weir_runtime::Address;
 use weir_runtime::rpc::Realm;
 
-use crate::{Catalog, Query};
+use crate::jobs::JobId;
+use crate::{Catalog, JobQuery};
 
 /// Every session that has not ended.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -32,9 +33,14 @@ impl Sessions {
         self.open.values()
     }
 
-    /// The sessions of `role` that are up, oldest first.
+    /// The sessions of `role` that are up, oldest first. Those of added jobs are left out.
     pub fn up(&self, role: Role) -> impl Iterator<Item = &Session> {
-        self.iter().filter(move |session| session.is_up && session.node.role == role)
+        self.up_in(JobId::FIRST, role)
+    }
+
+    /// The same for the processes of any one job.
+    pub fn up_in(&self, job_id: JobId, role: Role) -> impl Iterator<Item = &Session> {
+        self.iter().filter(move |it| it.is_up && it.node.role == role && it.node.job == job_id)
     }
 
     /// Whether `id` has neither ended nor fallen silent.
@@ -95,6 +101,9 @@ pub struct NodeId {
     pub role: Role,
     /// Tells it from others of its role on its machine.
     pub index: u32,
+    /// The job that it serves. The cluster's own processes count with the first.
+    #[serde(default, skip_serializing_if = "JobId::is_first")]
+    pub job: JobId,
 }
 
 /// What the process of a session does. Voters have no sessions.
@@ -140,18 +149,21 @@ impl ClusterId {
     }
 }
 
-/// Asks for the sessions that have not ended, oldest first.
+/// Asks for the sessions that have not ended, oldest first. Other jobs' coordinators and workers are left out.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct ListSessions {
     /// Leaves out all other roles.
     pub role: Option<Role>,
 }
 
-impl Query for ListSessions {
+impl JobQuery for ListSessions {
     type Reply = Vec<Session>;
 
-    fn answer(&self, catalog: &Catalog) -> Vec<Session> {
-        let is_wanted = |session: &&Session| self.role.is_none_or(|role| role == session.node.role);
+    fn answer_for(&self, job_id: JobId, catalog: &Catalog) -> Vec<Session> {
+        let is_wanted = |Session { node, .. }: &&Session| {
+            let is_anothers = node.job != job_id && matches!(node.role, Role::Coordinator | Role::Worker);
+            self.role.is_none_or(|role| role == node.role) && !is_anothers
+        };
         catalog.sessions.iter().filter(is_wanted).cloned().collect()
     }
 }

@@ -12,7 +12,6 @@ use weir_runtime::version::ClusterVersion;
 
 use crate::extents::ExtentId;
 use crate::job::{Epoch, Generation};
-use crate::jobs::JobId;
 use crate::log::{LogLimits, LogPolicy, Subnet};
 use crate::plan::{Plan, PlannedMachine};
 use crate::{Catalog, Command, Context, Query, ledger};
@@ -157,7 +156,9 @@ impl Command for ChangeSettings {
         catalog.plan.settings = Some(to);
         if changes_job {
             reached("settings-restart-the-job");
-            catalog.restart_job(JobId::FIRST, "the job's settings were changed".to_owned());
+            for job_id in catalog.jobs.ids() {
+                catalog.restart_job(job_id, "the job's settings were changed".to_owned());
+            }
         }
         catalog.follow_settings();
         Ok(())

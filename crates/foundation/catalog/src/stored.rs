@@ -33,7 +33,7 @@ pub(crate) struct StoredCatalog {
 
 impl From<Catalog> for StoredCatalog {
     fn from(mut catalog: Catalog) -> StoredCatalog {
-        let (JobSlot { job, ledger, output }, later_jobs) = catalog.jobs.into_parts();
+        let (JobSlot { job, ledger, output, .. }, later_jobs) = catalog.jobs.into_parts();
         catalog.log.stored_output = output;
         StoredCatalog {
             history: catalog.history,
@@ -57,7 +57,8 @@ impl From<Catalog> for StoredCatalog {
 impl From<StoredCatalog> for Catalog {
     fn from(mut stored: StoredCatalog) -> Catalog {
         let (ledger, readers) = stored.ledger.split();
-        let first = JobSlot { job: stored.job, ledger, output: std::mem::take(&mut stored.log.stored_output) };
+        let output = std::mem::take(&mut stored.log.stored_output);
+        let first = JobSlot { job: stored.job, ledger, output, ..JobSlot::default() };
         Catalog {
             history: stored.history,
             sessions: stored.sessions,

@@ -138,7 +138,7 @@ mod tests {
     }
 
     fn join(fixture: &mut Fixture, role: Role, build: Versions) -> Option<SessionId> {
-        let (node, zone) = (NodeId { machine: "m".into(), role, index: 0 }, "m".into());
+        let (node, zone) = (NodeId { machine: "m".into(), role, index: 0, job: Default::default() }, "m".into());
         let registration = Registration { node, zone, address: None, nonce: 0, replaces: None, build };
         if let Outcome::Registered(session) = fixture.change(Change::Register(registration)) {
             Some(session)

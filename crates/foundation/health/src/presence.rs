@@ -71,8 +71,8 @@ impl Presence {
     /// Only those that have been marked down count. So if they are dead, the next leader awaits none of them, and stays.
     pub fn is_out_of_reach(&self, sessions: &Sessions) -> bool {
         let machines = |is_counted: &dyn Fn(&Session, &Signs) -> bool| {
-            let counted =
-                sessions.iter().filter(|it| self.signs.get(&it.id).is_some_and(|signs| is_counted(it, signs)));
+            let own = sessions.iter().filter(|it| it.node.job.is_first());
+            let counted = own.filter(|it| self.signs.get(&it.id).is_some_and(|signs| is_counted(it, signs)));
             BTreeSet::from_iter(counted.map(|session| &session.node.machine)).len()
         };
         self.now == ticks(STALL) && 2 * machines(&|it, signs| signs.is_awaited && !it.is_up) > machines(&|_, _| true)

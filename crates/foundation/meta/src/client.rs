@@ -42,8 +42,8 @@ pub struct Meta {
     _beats: Rc<Task>,
     /// What its commands are [for](Meta::pursue), and whom to tell if that is overtaken.
     pursuit: Option<Rc<(Intent, Notify)>>,
-    /// The job that its commands and queries are [for](Meta::in_job), and whom to tell if there is no such job.
-    job: Rc<(JobId, Notify)>,
+    /// The job that its commands and queries are [for](Meta::in_job), and whether that has turned out to be gone.
+    job: Rc<(JobId, watch::Sender<bool>)>,
 }
 
 /// An operator's command came too late.
@@ -65,6 +65,9 @@ pub enum Ended {
     /// It never began.
     #[error(transparent)]
     WrongVersion(WrongVersion),
+    /// It never began, since its job has been removed.
+    #[error(transparent)]
+    Removed(NoSuchJob),
 }
 
 struct Shared {
@@ -120,9 +123,9 @@ impl Meta {
         });
         Meta {
             _beats: Rc::new(host.spawn(shared.clone().keep_in_touch(bookmark))),
+            job: Rc::new((shared.identity.job, watch::Sender::default())),
             shared,
             pursuit: None,
-            job: Rc::default(),
         }
     }
 
@@ -137,15 +140,34 @@ impl Meta {
     ///
     /// The work ends as soon as one of them finds that the cluster does not have that job.
     pub async fn in_job<T>(&self, id: JobId, work: impl AsyncFnOnce(&Meta) -> T) -> Result<T, NoSuchJob> {
-        let meta = Meta { job: Rc::new((id, Notify::new())), ..self.clone() };
-        unless_notified(&meta.job.1, work(&meta)).await.ok_or(NoSuchJob(id))
+        let meta = self.of_job(id);
+        meta.while_job_exists(work(&meta)).await
+    }
+
+    /// A handle for the job `id`. Its calls wait for ever once that is gone, so make them in [`Meta::while_job_exists`].
+    pub fn of_job(&self, id: JobId) -> Meta {
+        Meta { job: Rc::new((id, watch::Sender::default())), ..self.clone() }
+    }
+
+    /// Does `work`, which ends as soon as any call of this handle or its clones finds that its job is gone.
+    pub async fn while_job_exists<T>(&self, work: impl Future<Output = T>) -> Result<T, NoSuchJob> {
+        let mut is_gone = self.job.1.subscribe();
+        match select(pin!(work), pin!(is_gone.wait_for(|is_gone| *is_gone))).await {
+            Either::Left((outcome, _)) => Ok(outcome),
+            Either::Right(_) => Err(NoSuchJob(self.job())),
+        }
+    }
+
+    /// The job that its commands and queries are for.
+    pub fn job(&self) -> JobId {
+        self.job.0
     }
 
     /// Passes `outcome` on, unless it ends the work of [`Meta::pursue`] or [`Meta::in_job`].
     async fn unless_ended_by(&self, outcome: Outcome) -> Outcome {
         match (&outcome, self.pursuit.as_deref()) {
             (Outcome::Overtaken, Some((_, overtaken))) => overtaken.notify_one(),
-            (Outcome::NoSuchJob(_), _) => self.job.1.notify_one(),
+            (Outcome::NoSuchJob(_), _) => _ = self.job.1.send_replace(true),
             _ => return outcome,
         }
         std::future::pending().await
@@ -334,6 +356,7 @@ async fn register(host: &Host, voters: &Voters, identity: &Identity) -> Result<S
             Outcome::Occupied(previous) => registration.replaces = Some(previous),
             Outcome::Halted(rewound) => return Err(Ended::Rewound(rewound)),
             Outcome::WrongVersion(wrong) => return Err(Ended::WrongVersion(wrong)),
+            Outcome::NoSuchJob(missing) => return Err(Ended::Removed(missing)),
             outcome => panic!("the voters answered a registration with {outcome:?}"),
         }
     }
@@ -398,7 +421,8 @@ impl Shared {
             .map(|bookmark| bookmark.follow(&self.vitals, self.orders.subscribe(), || self.voters.seen.get(), witness));
         // Commits wait for these. A worker ticks on its second thread.
         let is_awaited = matches!(self.identity.role, Role::Store | Role::Log | Role::Coordinator | Role::Prober);
-        let keep_ticking = OptionFuture::from(is_awaited.then(|| self.keep_ticking()));
+        let is_judged = self.identity.job == JobId::FIRST;
+        let keep_ticking = OptionFuture::from((is_awaited && is_judged).then(|| self.keep_ticking()));
         futures::future::join4(self.beat(), self.keep_rehearsing(), OptionFuture::from(keep_bookmark), keep_ticking)
             .await;
     }

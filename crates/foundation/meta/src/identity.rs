@@ -1,4 +1,5 @@
 use serde::{Deserialize, Serialize};
+use weir_catalog::jobs::JobId;
 use weir_catalog::plan::Membership;
 use weir_catalog::sessions::{ClusterId, NodeId, Role};
 use weir_runtime::{Address, Deployment, Realm};
@@ -26,13 +27,27 @@ pub struct Identity {
     pub index: u32,
     /// Where it listens, if it does.
     pub address: Option<Address>,
+    /// The job that it serves, and that its commands and queries are for. Its session ends with that job.
+    #[serde(default, skip_serializing_if = "JobId::is_first")]
+    pub job: JobId,
 }
 
 impl Identity {
     /// The identity of a command or a test, which listens nowhere.
     pub fn tool(cluster: ClusterId, voters: Vec<Address>) -> Identity {
-        let (deployment, membership, machine, zone) = Default::default();
-        Identity { cluster, deployment, voters, membership, machine, zone, role: Role::Tool, index: 0, address: None }
+        let (deployment, membership, machine, zone, job) = Default::default();
+        Identity {
+            cluster,
+            deployment,
+            voters,
+            membership,
+            machine,
+            zone,
+            role: Role::Tool,
+            index: 0,
+            address: None,
+            job,
+        }
     }
 
     /// What its cluster's processes know each other by.
@@ -42,6 +57,6 @@ impl Identity {
 
     /// The process's name across its restarts.
     pub fn node(&self) -> NodeId {
-        NodeId { machine: self.machine.clone(), role: self.role, index: self.index }
+        NodeId { machine: self.machine.clone(), role: self.role, index: self.index, job: self.job }
     }
 }

@@ -10,11 +10,12 @@ use futures::{Stream, StreamExt, stream::FuturesUnordered};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 use tokio::sync::{Mutex, Notify};
-use weir_catalog::Query;
 use weir_catalog::changes::{Outcome, Rewound};
+use weir_catalog::jobs::{JobId, NoSuchJob};
 use weir_catalog::plan::{Change, Membership, MembershipVersion, Plan, RemoveVoter};
 use weir_catalog::sessions::{ClusterId, SessionId};
 use weir_catalog::timelines::Position;
+use weir_catalog::{InJob, Query};
 use weir_runtime::faults::planted;
 use weir_runtime::rpc::{Client, Realm};
 use weir_runtime::version::ClusterVersion;
@@ -196,16 +197,32 @@ impl Voters {
 
     /// Like [`Meta::query`](crate::Meta::query).
     pub async fn query<Q: Query>(&self, query: Q) -> Result<Q::Reply, Rewound> {
-        match self.ask(None, Ask::Query, encode(&query.into())).await {
+        self.query_in(JobId::FIRST, query).await.map(|answer| answer.expect("the first job is never removed"))
+    }
+
+    /// The same for any job.
+    pub async fn query_in<Q: Query>(&self, job: JobId, query: Q) -> Result<Result<Q::Reply, NoSuchJob>, Rewound> {
+        match self.ask(None, Ask::Query, encode(&InJob(job, query.into()))).await {
             Outcome::Halted(rewound) => Err(rewound),
-            outcome => Ok(decode(outcome)),
+            Outcome::NoSuchJob(missing) => Ok(Err(missing)),
+            outcome => Ok(Ok(decode(outcome))),
         }
     }
 
     /// Like [`Meta::watch`](crate::Meta::watch). With no beats to tell it, it may take ten seconds to notice that the
     /// leader has fallen silent.
     pub async fn watch<Q: Query>(&self, query: Q, unlike: &Q::Reply) -> Result<Q::Reply, Rewound> {
-        let (mut known, query) = (Known::new(unlike), encode(&query.into()));
+        self.watch_in(JobId::FIRST, query, unlike).await.map(|answer| answer.expect("the first job is never removed"))
+    }
+
+    /// The same for any job.
+    pub async fn watch_in<Q: Query>(
+        &self,
+        job: JobId,
+        query: Q,
+        unlike: &Q::Reply,
+    ) -> Result<Result<Q::Reply, NoSuchJob>, Rewound> {
+        let (mut known, query) = (Known::new(unlike), encode(&InJob(job, query.into())));
         loop {
             let outcome = tokio::select! {
                 biased;
@@ -214,10 +231,11 @@ impl Voters {
             };
             match outcome {
                 Outcome::Halted(rewound) => return Err(rewound),
+                Outcome::NoSuchJob(missing) => return Ok(Err(missing)),
                 Outcome::Done => self.host.sleep(weir_consensus::TICK).await,
                 outcome => {
                     if let Some(news) = known.news_in(outcome) {
-                        return Ok(news);
+                        return Ok(Ok(news));
                     }
                 }
             }

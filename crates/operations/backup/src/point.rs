@@ -10,7 +10,8 @@ use anyhow::{Context, Result, anyhow, bail, ensure};
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use weir_catalog::backups::{Closing, Closure, ReadClosure};
-use weir_catalog::job::{JobRelease, ListSavepoints, Program};
+use weir_catalog::job::Program;
+use weir_catalog::jobs::files_of;
 use weir_catalog::log::{Bounds, Survey};
 use weir_catalog::sessions::ClusterId;
 use weir_catalog::timelines::Position;
@@ -309,15 +310,9 @@ pub(crate) fn summarize(catalog: &Catalog, place: &Place, listing: &Listing, tak
     }
 }
 
-/// Each program that `catalog` names, and whether the job needs it in order to run. A job in SQL has no file to copy.
+/// Each program that `catalog` names, and whether a job needs it in order to run. A job in SQL has no file to copy.
 pub(crate) fn programs_of(catalog: &Catalog) -> Vec<(Program, bool)> {
-    let release = JobRelease.answer(catalog);
-    let needed = release.program.into_iter().chain(release.next).map(|program| (program, true));
-    let kept = ListSavepoints.answer(catalog).into_values().flatten().filter_map(|savepoint| savepoint.program);
-    let mut seen = BTreeSet::new();
-    let all = needed.chain(kept.chain(release.outdated).map(|program| (program, false)));
-    let all = all.filter(|(program, _)| program.plan.is_none());
-    all.filter(|(program, _)| seen.insert((program.digest.clone(), program.path.clone()))).collect()
+    files_of(catalog.jobs.slots())
 }
 
 #[cfg(test)]

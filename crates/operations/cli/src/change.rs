@@ -6,6 +6,7 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, Result, bail, ensure};
 use clap::{Args, Subcommand};
 use weir_catalog::plan::Duty;
+use weir_cluster::added_jobs::Options;
 use weir_cluster::changes::{MachineProgress, Progress, Request};
 use weir_cluster::machine::own_command;
 use weir_cluster::{LocalCluster, Machine, Ports, Role};
@@ -27,6 +28,9 @@ pub enum Command {
         /// How many in all
         #[arg(long)]
         workers: u32,
+        /// The job, if it is one that `weir job add` has added [default: the first]
+        #[arg(long, value_name = "JOB")]
+        name: Option<String>,
         #[command(flatten)]
         watch: Watch,
     },
@@ -97,7 +101,11 @@ impl Command {
     pub fn run(self) -> Result<()> {
         match self {
             Command::Plan { target } => show(&target.client()?.get(PLAN_PATH)?),
-            Command::Rescale { workers, watch } => {
+            Command::Rescale { workers, name: Some(name), watch } if name != weir_console::FIRST_JOB => {
+                let workers = Some(workers.try_into().unwrap_or(u16::MAX));
+                crate::jobs::set(&watch.target, &name, &Options { workers, ..Options::default() })
+            }
+            Command::Rescale { workers, watch, .. } => {
                 let progress = watch.change(&Request::Rescale(workers), |progress| {
                     let planned: u32 = progress.machines.iter().map(|it| u32::from(it.planned.workers)).sum();
                     ensure!(planned == workers, "somebody else has since asked for {planned} workers");

@@ -7,7 +7,7 @@ use anyhow::Result;
 use clap::{Args, Subcommand};
 use serde_json::json;
 use weir_cluster::epochs::{EpochRoom, NamedEpoch};
-use weir_console::Target;
+use weir_console::JobTarget;
 
 use crate::output::say;
 
@@ -18,7 +18,7 @@ pub enum Command {
     /// Show the named epochs, and what room they hold.
     List {
         #[command(flatten)]
-        target: Target,
+        target: JobTarget,
         /// Print JSON
         #[arg(long)]
         json: bool,
@@ -30,7 +30,7 @@ pub enum Command {
 #[derive(Args)]
 pub struct Named {
     #[command(flatten)]
-    target: Target,
+    target: JobTarget,
     /// Such as 2027-01
     name: String,
 }
@@ -50,7 +50,7 @@ impl Command {
     }
 }
 
-fn list(target: &Target, is_json: bool) -> Result<()> {
+fn list(target: &JobTarget, is_json: bool) -> Result<()> {
     let named: BTreeMap<String, EpochRoom> = target.client()?.get("/api/epochs")?;
     if is_json {
         return Ok(say!("{}", serde_json::to_string(&named)?)?);

@@ -5,14 +5,14 @@ use std::collections::BTreeSet;
 use anyhow::Result;
 use clap::Args;
 use weir_cluster::idle;
-use weir_console::Target;
+use weir_console::JobTarget;
 
 use crate::output::say;
 
 #[derive(Args)]
 pub struct Idle {
     #[command(flatten)]
-    target: Target,
+    target: JobTarget,
     /// The source, which is named like its topic
     source: String,
     /// Its partitions [default: all that are unused, or have stood still for a minute]

@@ -14,6 +14,7 @@ use siphasher::sip::SipHasher13;
 use weir::ask::Question;
 use weir::import::{Consent, ImportPart, ImportPlan, Options};
 use weir_catalog::job::ImportProgress;
+use weir_catalog::jobs::JobId;
 use weir_clients::load::{Town, Workload};
 use weir_cluster::machine::is_weir;
 use weir_cluster::{Config, LocalCluster};
@@ -96,7 +97,10 @@ impl Import {
                 allows_empty_tables: self.allow_empty_tables,
             };
             let question = Question::Import { folder: folder.clone(), consent, options };
-            return Ok(say!("Imported the state of {}.", ask_here(&config, &deployed(&config)?, &question)?.epoch)?);
+            return Ok(say!(
+                "Imported the state of {}.",
+                ask_here(&config, JobId::FIRST, &deployed(&config)?, &question)?.epoch
+            )?);
         }
         let is_awaited = config.settings.awaits_import;
         ensure!(self.part.is_none() || is_awaited, "--part needs a cluster that was made with --awaits-import");

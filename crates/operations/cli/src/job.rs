@@ -10,10 +10,11 @@ use serde_json::json;
 use weir::ask::{Origin, Question};
 use weir::program::Vouched;
 use weir_catalog::job::{Epoch, Refusal};
+use weir_catalog::jobs::JobId;
 use weir_cluster::Config;
 use weir_cluster::job::{self, Found, Release, Upgraded};
 use weir_cluster::machine::{copy_of, sql};
-use weir_console::Target;
+use weir_console::JobTarget;
 
 use crate::output::say;
 use crate::program::{find, rebuilt};
@@ -21,7 +22,7 @@ use crate::program::{find, rebuilt};
 #[derive(Args)]
 pub struct Upgrade {
     #[command(flatten)]
-    target: Target,
+    target: JobTarget,
     /// The new .sql file or program. Every machine must have the same program at this path
     #[arg(long, value_name = "PATH", required_unless_present = "cancel")]
     job: Option<PathBuf>,
@@ -39,6 +40,13 @@ pub struct Upgrade {
     cancel: bool,
 }
 
+/// The request that makes `file` a job's program.
+pub fn upgrade_to(file: &Path) -> Result<job::Upgrade> {
+    let path = absolute(file)?.to_str().context("the program's path is not UTF-8")?.to_owned();
+    let statements = sql::is_sql(file).then(|| sql::read_statements(file)).transpose()?;
+    Ok(job::Upgrade { path, drops: Default::default(), is_rehearsal: false, statements })
+}
+
 impl Upgrade {
     pub fn run(self) -> Result<()> {
         let client = self.target.client()?;
@@ -49,10 +57,8 @@ impl Upgrade {
             )?;
             return Ok(say!("The upgrade is cancelled, and the old job has completed {epoch}.")?);
         };
-        let path = absolute(file)?.to_str().context("the program's path is not UTF-8")?.to_owned();
-        let statements = sql::is_sql(file).then(|| sql::read_statements(file)).transpose()?;
         let request =
-            job::Upgrade { path, drops: self.drop.into_iter().collect(), is_rehearsal: self.check, statements };
+            job::Upgrade { drops: self.drop.into_iter().collect(), is_rehearsal: self.check, ..upgrade_to(file)? };
         let Upgraded { digest, changes, absent, mut first_epoch, awaits_import, is_staged } =
             client.post("/api/upgrade", &request)?;
         say!("The program with the SHA-256 {digest} fits the job's state.")?;
@@ -87,7 +93,7 @@ impl Upgrade {
 #[derive(Args)]
 pub struct SkipLost {
     #[command(flatten)]
-    target: Target,
+    target: JobTarget,
     /// Each source that has lost records. That of a topic has the topic's name, in a job in SQL too
     #[arg(required = true)]
     sources: Vec<String>,
@@ -119,7 +125,7 @@ pub enum Savepoint {
         latest: bool,
     },
     /// Show the savepoints.
-    List(Target),
+    List(JobTarget),
     /// Let go of a savepoint.
     Delete(Named),
     /// Write a savepoint to a new folder on this computer, for `weir import --savepoint`.
@@ -140,7 +146,7 @@ pub enum Savepoint {
 #[derive(Args)]
 pub struct Named {
     #[command(flatten)]
-    target: Target,
+    target: JobTarget,
     /// The savepoint's name
     name: String,
 }
@@ -161,16 +167,16 @@ impl Savepoint {
                 target.client()?.post("/api/savepoints/delete", &json!({ "name": name }))
             }
             Savepoint::Export { savepoint: Named { target, name }, folder, job, complete } => {
-                let config = target.config()?.as_the_cluster_has_it()?;
+                let (config, id) = (target.cluster.config()?.as_the_cluster_has_it()?, target.client()?.job());
                 // A program that was built with 0.2.0 does not ask this.
                 config.refuse_copy().context("nothing was exported")?;
                 let program = exporter(&target, &name, job.map(absolute).transpose()?.as_deref())?;
                 if complete {
-                    ask_here(&config, &program, &Question::CheckComplete(name.clone()))
+                    ask_here(&config, id, &program, &Question::CheckComplete(name.clone()))
                         .context("nothing was exported")?;
                 }
                 let question = Question::Export { savepoint: name, folder: absolute(&folder)? };
-                let origin = ask_here(&config, &program, &question)?;
+                let origin = ask_here(&config, id, &program, &question)?;
                 say!("Exported {} to {}.", origin.epoch, folder.display())?;
                 say!("Its offsets, and so the records that it has counted, are in savepoint.json.")?;
                 let Some(shortfall) = origin.incomplete.iter().flat_map(BTreeMap::values).next() else { return Ok(()) };
@@ -191,7 +197,7 @@ fn show_savepoint(name: &str, taken: Option<job::Savepoint>) -> Result<()> {
 ///
 /// A savepoint of 0.1.0 names no program, since none of that release can run. It takes a rebuilt `file`, which checks that
 /// it reads every state as an upgrade does.
-fn exporter(target: &Target, name: &str, file: Option<&Path>) -> Result<Vouched> {
+fn exporter(target: &JobTarget, name: &str, file: Option<&Path>) -> Result<Vouched> {
     let client = target.client()?;
     let mut savepoints: BTreeMap<String, Option<job::Savepoint>> = client.get("/api/savepoints")?;
     let taken = savepoints.remove(name).ok_or_else(|| Refusal::NoSuchSavepoint(name.to_owned()))?;
@@ -208,7 +214,7 @@ fn exporter(target: &Target, name: &str, file: Option<&Path>) -> Result<Vouched>
     let mut programs = Vec::from_iter(taken.program.into_iter().chain(release.program));
     programs.dedup_by(|one, other| (&one.digest, &one.path) == (&other.digest, &other.path));
     // On this computer the machines' own copies are at hand.
-    let machines = target.dir().filter(|_| file.is_none()).and_then(|dir| dir.read_dir().ok());
+    let machines = target.cluster.dir().filter(|_| file.is_none()).and_then(|dir| dir.read_dir().ok());
     let machines = Vec::from_iter(machines.into_iter().flatten().flatten().flat_map(|it| absolute(it.path())));
     let found = programs.iter().find_map(|program| {
         let mut copies = machines.iter().flat_map(|dir| copy_of(program, dir));
@@ -225,15 +231,17 @@ fn exporter(target: &Target, name: &str, file: Option<&Path>) -> Result<Vouched>
 }
 
 /// Has `program` export or import on this computer.
-pub fn ask_here(config: &Config, program: &Vouched, question: &Question) -> Result<Origin> {
+pub fn ask_here(config: &Config, job: JobId, program: &Vouched, question: &Question) -> Result<Origin> {
     config.operator_credentials()?;
-    Question::answer_in(&question.command(program, &config.import_launch(None))?.output()?.stdout)
+    let mut launch = config.import_launch(None);
+    launch.identity.job = job;
+    Question::answer_in(&question.command(program, &launch)?.output()?.stdout)
 }
 
 #[derive(Args)]
 pub struct Lookup {
     #[command(flatten)]
-    target: Target,
+    target: JobTarget,
     /// An operator, or one of its states
     #[arg(value_name = "OPERATOR[/STATE]")]
     name: String,

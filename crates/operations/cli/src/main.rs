@@ -11,6 +11,7 @@ mod help;
 mod idle;
 mod import;
 mod job;
+mod jobs;
 mod measure;
 mod new;
 mod output;
@@ -52,6 +53,9 @@ enum Command {
     Change(change::Command),
     #[command(flatten)]
     Settings(settings::Command),
+    /// Run more jobs beside the first, each with its own tables and budgets. See docs/several-jobs.md.
+    #[command(subcommand)]
+    Job(jobs::Command),
     /// Change the job's program and keep its state, or refuse if the new one cannot read it. See docs/changing.md.
     Upgrade(job::Upgrade),
     /// Keep checkpoints under a name, to look into or to export.
@@ -152,6 +156,7 @@ fn run(command: Command) -> anyhow::Result<()> {
         Command::Status(status) => status.run(),
         Command::Change(change) => change.run(),
         Command::Settings(settings) => settings.run(),
+        Command::Job(job) => job.run(),
         Command::Upgrade(upgrade) => upgrade.run(),
         Command::Savepoint(savepoint) => savepoint.run(),
         Command::Epoch(epoch) => epoch.run(),

@@ -7,6 +7,7 @@ use std::time::Duration;
 use anyhow::{Result, bail};
 use clap::{Args, Subcommand};
 use serde_json::Value;
+use weir_cluster::added_jobs::Options;
 use weir_cluster::settings::{Changed, JobOutcome, Set, show_setting};
 use weir_console::Target;
 
@@ -42,6 +43,9 @@ pub enum Command {
     Interval {
         /// Such as 5s
         interval: String,
+        /// The job, if it is one that `weir job add` has added [default: the first]
+        #[arg(long, value_name = "JOB")]
+        name: Option<String>,
         #[command(flatten)]
         watch: Watch,
     },
@@ -61,7 +65,11 @@ impl Command {
         match self {
             Command::Settings { target, json } => show(&target, json),
             Command::Set { name, value, job, delete, watch } => set(&watch, &name, value, job, delete),
-            Command::Interval { interval, watch } => set(&watch, "interval", interval, None, false),
+            Command::Interval { interval, name: Some(name), watch } if name != weir_console::FIRST_JOB => {
+                let interval = Some(humantime::parse_duration(&interval)?);
+                crate::jobs::set(&watch.target, &name, &Options { interval, ..Options::default() })
+            }
+            Command::Interval { interval, watch, .. } => set(&watch, "interval", interval, None, false),
         }
     }
 }

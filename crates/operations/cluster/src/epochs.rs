@@ -7,20 +7,19 @@ use weir_catalog::intents::Intent;
 use weir_catalog::ledger::{DropEpoch, KeepEpoch, ListNamedEpochs};
 pub use weir_catalog::ledger::{EpochRoom, NamedEpoch};
 
-use crate::job::query;
-use crate::machine::Site;
+use crate::job::JobSite;
 
 /// Keeps the newest epoch readable under `name`.
-pub async fn keep(site: &Site, intent: Option<Intent>, name: &str) -> Result<NamedEpoch> {
+pub async fn keep(site: JobSite<'_>, intent: Option<Intent>, name: &str) -> Result<NamedEpoch> {
     site.for_operator(intent, async |meta| Ok(meta.execute(KeepEpoch(name.to_owned())).await?)).await
 }
 
 /// The named epochs, and what room they hold.
-pub async fn list(site: &Site) -> Result<BTreeMap<String, EpochRoom>> {
-    query(site, ListNamedEpochs).await
+pub async fn list(site: JobSite<'_>) -> Result<BTreeMap<String, EpochRoom>> {
+    site.query(ListNamedEpochs).await
 }
 
 /// Takes a name away.
-pub async fn drop(site: &Site, intent: Option<Intent>, name: &str) -> Result<()> {
+pub async fn drop(site: JobSite<'_>, intent: Option<Intent>, name: &str) -> Result<()> {
     site.for_operator(intent, async |meta| Ok(meta.execute(DropEpoch(name.to_owned())).await?)).await
 }

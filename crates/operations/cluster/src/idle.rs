@@ -7,8 +7,7 @@ use serde::{Deserialize, Serialize};
 use weir_catalog::intents::Intent;
 use weir_catalog::job::MarkIdle;
 
-use crate::machine::Site;
-use crate::status::ask_coordinators;
+use crate::job::JobSite;
 
 /// Where a machine takes the request.
 pub const PATH: &str = "/api/idle";
@@ -25,9 +24,12 @@ pub struct Idle {
 }
 
 /// Marks the partitions where they stand, and gives their numbers. One that has moved since is not affected.
-pub async fn mark(site: &Site, intent: Option<Intent>, Idle { source, partitions }: Idle) -> Result<BTreeSet<u32>> {
-    let config = site.config();
-    let (_, report) = ask_coordinators(&site.host, &config).await.context("no coordinator leads the job")?;
+pub async fn mark(
+    site: JobSite<'_>,
+    intent: Option<Intent>,
+    Idle { source, partitions }: Idle,
+) -> Result<BTreeSet<u32>> {
+    let report = site.report().await.context("no coordinator leads the job")?;
     let mut marks = report.idle_marks(&source);
     marks.retain(|partition, _| partitions.is_empty() || partitions.contains(partition));
     let advice = "has held the watermark back for a minute, or is unused. Nothing was changed. See `weir status`";

@@ -3,6 +3,7 @@
 //! Each changes the catalog with one command at most, so a machine may crash at any point of one.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Deref;
 use std::path::Path;
 use std::time::Duration;
 
@@ -14,20 +15,22 @@ use weir::Launch;
 use weir::ask::{Changes, Question};
 pub use weir::ask::{Found, Lookup};
 use weir::program::Vouched;
+use weir_catalog::Query;
 use weir_catalog::backups::ReadClosure;
 pub use weir_catalog::incarnations::LogGap;
 use weir_catalog::intents::Intent;
 use weir_catalog::job::{
-    CancelStaged, Course, DeleteSavepoint, Epoch, Generation, ImportProgress, ImportState, JobRelease,
-    LatestCheckpoint, ListSavepoints, ReadStaging, Refusal, ReleaseId, Staging,
+    CancelStaged, Course, CurrentCoordinator, DeleteSavepoint, Epoch, Generation, ImportProgress, ImportState,
+    JobRelease, LatestCheckpoint, ListSavepoints, ReadStaging, Refusal, ReleaseId, Staging,
 };
 pub use weir_catalog::job::{Program, Release, Savepoint};
+use weir_catalog::jobs::JobId;
 use weir_catalog::ledger::Head;
 use weir_catalog::plan::ReadPlan;
 use weir_catalog::sessions::ListSessions;
 use weir_catalog::settings::Settings;
 use weir_catalog::versions::ListBuilds;
-use weir_engine::report::{Stoppage, StoppedView};
+use weir_engine::report::{JobReport, Stoppage, StoppedView, inspect};
 use weir_engine::stored;
 use weir_meta::{Identity, Meta};
 use weir_runtime::version::{ClusterVersion, Versions};
@@ -35,7 +38,7 @@ use weir_runtime::version::{ClusterVersion, Versions};
 use crate::Machine;
 use crate::machine::{Site, sql};
 use crate::process::NODE_VARIABLE;
-use crate::status::ask_coordinators;
+use crate::status::{PROBE_PATIENCE, ask_coordinators};
 
 /// Where a machine is told to keep a copy of a program.
 pub const KEEP_PATH: &str = "/api/programs";
@@ -84,7 +87,7 @@ pub struct Upgraded {
 
 /// Checks a program, has it take over the job at the next checkpoint, and waits until it has completed one itself.
 pub async fn upgrade(
-    site: &Site,
+    site: JobSite<'_>,
     intent: Option<Intent>,
     Upgrade { path, mut drops, is_rehearsal, statements }: Upgrade,
 ) -> Result<Upgraded> {
@@ -122,7 +125,10 @@ pub async fn upgrade(
             return Ok(outcome?.1);
         }
     };
-    if site.config().settings.awaits_import && query(site, ImportState).await? != ImportProgress::Over {
+    if site.id.is_first()
+        && site.config().settings.awaits_import
+        && site.query(ImportState).await? != ImportProgress::Over
+    {
         return Ok(Upgraded { awaits_import: true, ..upgraded });
     }
     let first_epoch = site.host.timeout(PATIENCE, first_checkpoint(site, release, &program)).await;
@@ -132,15 +138,15 @@ pub async fn upgrade(
 
 /// Waits for a checkpoint of the staged upgrade that has this `digest`. Gives a visible epoch if it has switched by then,
 /// and fails if one of its views does.
-pub async fn await_switch(site: &Site, digest: &str) -> Result<Option<Epoch>> {
+pub async fn await_switch(site: JobSite<'_>, digest: &str) -> Result<Option<Epoch>> {
     let wait = async {
-        let (staged, release) = (query(site, ReadStaging).await?.staged, release(site).await?);
+        let (staged, release) = (site.query(ReadStaging).await?.staged, release(site).await?);
         let program = release.next.or(release.program).filter(|it| it.digest == digest);
         let program = program.context("the upgrade was cancelled, or another has taken its place")?;
         if staged.is_none() {
             return first_checkpoint(site, release.id, &program).await.map(Some);
         }
-        let report = ask_coordinators(&site.host, &site.config()).await.map(|(_, report)| report);
+        let report = site.report().await;
         for StoppedView { name, cause } in report.into_iter().flat_map(|report| report.stopped_views) {
             if let Stoppage::StagedAndFailed(error) = cause {
                 bail!(
@@ -154,12 +160,12 @@ pub async fn await_switch(site: &Site, digest: &str) -> Result<Option<Epoch>> {
         }
         next_checkpoint(site).await.map(|_| None)
     };
-    let patience = PATIENCE + site.config().settings.interval;
+    let patience = PATIENCE + site.known_plan().interval_of(site.id).unwrap_or_default();
     site.host.timeout(patience, wait).await.ok().context("the job completes no checkpoint: see `weir status`")?
 }
 
 /// Goes back to the job that a staged upgrade still shows. Gives a checkpoint of that, if it manages one in a minute.
-pub async fn cancel_upgrade(site: &Site, intent: Option<Intent>) -> Result<Option<Epoch>> {
+pub async fn cancel_upgrade(site: JobSite<'_>, intent: Option<Intent>) -> Result<Option<Epoch>> {
     // Asking first leaves alone an upgrade that is still being checked, which any later command would overtake.
     ensure!(staging(site).await?.1.is_some_and(|it| it.staged.is_some()), Refusal::NothingStaged);
     let (release, program) = site.for_operator(intent, async |meta| Ok(meta.execute(CancelStaged).await?)).await?;
@@ -167,7 +173,7 @@ pub async fn cancel_upgrade(site: &Site, intent: Option<Intent>) -> Result<Optio
 }
 
 /// Lets a plan leave out what the job has retired. A plan that is made without this is as right, but larger.
-async fn parts_of(site: &Site, release: &Release) -> Option<String> {
+async fn parts_of(site: JobSite<'_>, release: &Release) -> Option<String> {
     release.program.as_ref()?.plan.as_ref().filter(|_| release.next.is_none())?;
     let found =
         look_up(site, Lookup { name: sql::PARTS.into(), key: "0".into(), savepoint: None, most: 1 }).await.ok()?;
@@ -175,13 +181,13 @@ async fn parts_of(site: &Site, release: &Release) -> Option<String> {
 }
 
 /// The cluster's version, and where its upgrades stand if that version knows.
-async fn staging(site: &Site) -> Result<(ClusterVersion, Option<Staging>)> {
-    let version = query(site, ReadPlan).await?.version;
-    Ok((version, if version >= ClusterVersion::THIRD { Some(query(site, ReadStaging).await?) } else { None }))
+async fn staging(site: JobSite<'_>) -> Result<(ClusterVersion, Option<Staging>)> {
+    let version = site.query(ReadPlan).await?.version;
+    Ok((version, if version >= ClusterVersion::THIRD { Some(site.query(ReadStaging).await?) } else { None }))
 }
 
 async fn plan_sql(
-    site: &Site,
+    site: JobSite<'_>,
     path: &str,
     statements: &str,
     drops: &BTreeSet<String>,
@@ -193,7 +199,7 @@ async fn plan_sql(
 }
 
 async fn prepare_and_ask(
-    site: &Site,
+    site: JobSite<'_>,
     intent: Option<Intent>,
     (program, course): (&Program, Option<&Course>),
     is_rehearsal: bool,
@@ -205,7 +211,7 @@ async fn prepare_and_ask(
     let question = Question::Check { build: spoken(site).await?, drops: program.drops.clone() };
     let check = async || ask::<stored::Fit>(site, &copy, &launch(site), &question).await;
     let changes = check().await?.changes;
-    let absent = distribute(site, program).await?;
+    let absent = distribute(&site, program).await?;
     let (digest, is_staged) = (program.digest.clone(), course.is_some_and(|it| it.staged.is_some()));
     let upgraded = Upgraded { digest, changes, absent, first_epoch: None, awaits_import: false, is_staged };
     if is_rehearsal {
@@ -247,35 +253,35 @@ pub async fn keep_program(site: &Site, program: &Program) -> Option<String> {
     site.keep_from_path(program).await.err().map(|error| format!("{error:#}"))
 }
 
-async fn first_checkpoint(site: &Site, id: ReleaseId, program: &Program) -> Result<Epoch> {
-    let mut release = site.voters.query(JobRelease).await?;
+async fn first_checkpoint(site: JobSite<'_>, id: ReleaseId, program: &Program) -> Result<Epoch> {
+    let mut release = site.ask(JobRelease).await?;
     while release.id < id || release.next.as_ref() == Some(program) {
-        release = site.voters.watch(JobRelease, &release).await?;
+        release = site.watch(JobRelease, &release).await?;
     }
     // One that was staged may have switched already.
     ensure!(
         release.program.is_some_and(|it| it.digest == program.digest),
         "another upgrade has taken this one's place"
     );
-    let (epoch, mut visible) = (next_checkpoint(site).await?, site.voters.query(Head).await?);
+    let (epoch, mut visible) = (next_checkpoint(site).await?, site.ask(Head).await?);
     // Whoever reads a view next must find the new one.
     while program.plan.is_some() && visible < epoch {
-        visible = site.voters.watch(Head, &visible).await?;
+        visible = site.watch(Head, &visible).await?;
     }
     Ok(epoch)
 }
 
-pub(crate) async fn next_checkpoint(site: &Site) -> Result<Epoch> {
-    let before = site.voters.query(LatestCheckpoint).await?;
-    let (checkpoint, _) = site.voters.watch(LatestCheckpoint, &before).await?.context("checkpoints only follow")?;
+pub(crate) async fn next_checkpoint(site: JobSite<'_>) -> Result<Epoch> {
+    let before = site.ask(LatestCheckpoint).await?;
+    let (checkpoint, _) = site.watch(LatestCheckpoint, &before).await?.context("checkpoints only follow")?;
     Ok(checkpoint.epoch)
 }
 
 /// Has the job go on without the records that its `sources` have lost, and gives those.
-pub async fn skip_lost(site: &Site, intent: Option<Intent>, sources: &[String]) -> Result<Vec<LogGap>> {
+pub async fn skip_lost(site: JobSite<'_>, intent: Option<Intent>, sources: &[String]) -> Result<Vec<LogGap>> {
     ensure!(sources.iter().all(|source| source.len() <= LONGEST_NAME), "no source has so long a name");
     ensure!((1..=1000).contains(&sources.len()), "name from 1 to 1000 sources");
-    let (version, program) = (query(site, ReadPlan).await?.version, query(site, ListBuilds).await?.program);
+    let (version, program) = (site.query(ReadPlan).await?.version, site.query(ListBuilds).await?.program);
     ensure!(
         version >= ClusterVersion::THIRD && program.is_none_or(|build| build.newest >= ClusterVersion::THIRD),
         "this needs `weir raise-version`, and a program that was built with Weir 0.4.0 or later. Nothing was changed"
@@ -291,12 +297,12 @@ pub async fn skip_lost(site: &Site, intent: Option<Intent>, sources: &[String]) 
 }
 
 /// The program that runs the job, and any that is about to.
-pub async fn release(site: &Site) -> Result<Release> {
-    query(site, JobRelease).await
+pub async fn release(site: JobSite<'_>) -> Result<Release> {
+    site.query(JobRelease).await
 }
 
 /// One key's state in a complete checkpoint. A process of its own reads it, so the job never waits.
-pub async fn look_up(site: &Site, lookup: Lookup) -> Result<Found> {
+pub async fn look_up(site: JobSite<'_>, lookup: Lookup) -> Result<Found> {
     ensure!(lookup.most <= MOST_ENTRIES, "a look-up gives at most {MOST_ENTRIES} entries of each state");
     if lookup.savepoint.is_none() {
         // A program that was built with 0.2.0 does not ask this.
@@ -308,12 +314,12 @@ pub async fn look_up(site: &Site, lookup: Lookup) -> Result<Found> {
 }
 
 /// The savepoints by name. `None` waits for its checkpoint.
-pub async fn savepoints(site: &Site) -> Result<BTreeMap<String, Option<Savepoint>>> {
-    query(site, ListSavepoints).await
+pub async fn savepoints(site: JobSite<'_>) -> Result<BTreeMap<String, Option<Savepoint>>> {
+    site.query(ListSavepoints).await
 }
 
 /// Keeps under `name` a checkpoint with all input so far, or else the `latest`.
-pub async fn take_savepoint(site: &Site, intent: Option<Intent>, name: &str, latest: bool) -> Result<Savepoint> {
+pub async fn take_savepoint(site: JobSite<'_>, intent: Option<Intent>, name: &str, latest: bool) -> Result<Savepoint> {
     let ask = async |meta: &Meta| match latest {
         true => stored::keep_latest_checkpoint(meta, name).await,
         false => stored::take_savepoint(meta, name).await,
@@ -329,7 +335,7 @@ pub async fn take_savepoint(site: &Site, intent: Option<Intent>, name: &str, lat
 }
 
 /// Lets go of a savepoint.
-pub async fn delete_savepoint(site: &Site, intent: Option<Intent>, name: &str) -> Result<()> {
+pub async fn delete_savepoint(site: JobSite<'_>, intent: Option<Intent>, name: &str) -> Result<()> {
     site.for_operator(intent, async |meta| Ok(meta.execute(DeleteSavepoint(name.to_owned())).await?)).await
 }
 
@@ -337,7 +343,7 @@ pub async fn delete_savepoint(site: &Site, intent: Option<Intent>, name: &str) -
 ///
 /// An upgrade needs the systems to work. So if the program is lost or broken too, a `checker` can stand in for it.
 pub(crate) async fn check_systems(
-    site: &Site,
+    site: JobSite<'_>,
     checker: Option<&Path>,
     settings: &Settings,
     systems: stored::Systems,
@@ -356,23 +362,32 @@ pub(crate) async fn check_systems(
 }
 
 /// The versions of which a program must have one: none that this build has dropped, or that the cluster is not yet at.
-async fn spoken(site: &Site) -> Result<String> {
-    Ok(Versions::of_programs_at(query(site, ReadPlan).await?.version).to_string())
+async fn spoken(site: JobSite<'_>) -> Result<String> {
+    let plan = site.query(ReadPlan).await?;
+    let spoken = Versions::of_programs_at(plan.version);
+    // An earlier program takes itself for the first job, and for the only one.
+    let oldest = if plan.jobs.is_empty() { spoken.oldest } else { spoken.oldest.max(ClusterVersion::THIRD) };
+    Ok(Versions { oldest, ..spoken }.to_string())
 }
 
 const STAND_IN: &str = "the program cannot check this (`weir set --job PATH` has another do so)";
 
-fn launch(site: &Site) -> Launch {
+fn launch(site: JobSite<'_>) -> Launch {
     let config = site.config();
-    config.launch(tool(site), config.credentials_folder(&site.machine()))
+    config.launch(Identity { job: site.id, ..tool(&site) }, config.credentials_folder(&site.machine()))
 }
 
-async fn ask<T: DeserializeOwned>(site: &Site, program: &Vouched, launch: &Launch, question: &Question) -> Result<T> {
+async fn ask<T: DeserializeOwned>(
+    site: JobSite<'_>,
+    program: &Vouched,
+    launch: &Launch,
+    question: &Question,
+) -> Result<T> {
     Question::answer_in(&put(site, program, launch, question).await?)
 }
 
 /// Gives what `program` prints when it is asked.
-async fn put(site: &Site, program: &Vouched, launch: &Launch, question: &Question) -> Result<Vec<u8>> {
+async fn put(site: JobSite<'_>, program: &Vouched, launch: &Launch, question: &Question) -> Result<Vec<u8>> {
     let turns = if matches!(question, Question::LookUp(_)) { &site.looking } else { &site.checking };
     let _turn = turns.acquire().await?;
     let mut command = tokio::process::Command::from(question.command(program, launch)?);
@@ -380,17 +395,71 @@ async fn put(site: &Site, program: &Vouched, launch: &Launch, question: &Questio
     let child = command.spawn().context("cannot run the job's program")?;
     let Ok(output) = site.host.timeout(PATIENCE, child.wait_with_output()).await else {
         // The program asks this too, and is not to blame if it gets no answer.
-        query(site, LatestCheckpoint).await?;
+        site.query(LatestCheckpoint).await?;
         bail!("the job's program does not answer. It may be waiting for stores that are away: see `weir status`");
     };
     Ok(output?.stdout)
 }
 
-pub(crate) async fn query<Q: weir_catalog::Query>(site: &Site, query: Q) -> Result<Q::Reply> {
-    Ok(site.host.timeout(QUORUM_PATIENCE, site.voters.query(query)).await.context(NO_QUORUM)??)
+pub(crate) async fn query<Q: Query>(site: &Site, query: Q) -> Result<Q::Reply> {
+    site.job(JobId::FIRST).query(query).await
+}
+
+/// A machine, and the job that an operator has asked it about.
+#[derive(Clone, Copy)]
+pub struct JobSite<'a> {
+    site: &'a Site,
+    id: JobId,
+}
+
+impl Deref for JobSite<'_> {
+    type Target = Site;
+
+    fn deref(&self) -> &Site {
+        self.site
+    }
+}
+
+impl JobSite<'_> {
+    /// Fails if the voters do not answer in time.
+    pub(crate) async fn query<Q: Query>(self, query: Q) -> Result<Q::Reply> {
+        self.host.timeout(QUORUM_PATIENCE, self.ask(query)).await.context(NO_QUORUM)?
+    }
+
+    async fn ask<Q: Query>(self, query: Q) -> Result<Q::Reply> {
+        self.voters.query_in(self.id, query).await?.context(REMOVED)
+    }
+
+    async fn watch<Q: Query>(self, query: Q, unlike: &Q::Reply) -> Result<Q::Reply> {
+        self.voters.watch_in(self.id, query, unlike).await?.context(REMOVED)
+    }
+
+    /// Like [`Site::for_operator`], with commands and queries that are for this job.
+    pub(crate) async fn for_operator<T>(
+        self,
+        intent: Option<Intent>,
+        work: impl AsyncFnOnce(&Meta) -> Result<T>,
+    ) -> Result<T> {
+        self.site.for_operator(intent, async |meta| meta.in_job(self.id, work).await.context(REMOVED)?).await
+    }
+
+    /// What its coordinator says, if one leads.
+    pub(crate) async fn report(self) -> Option<JobReport> {
+        let config = self.config();
+        if self.id.is_first() {
+            return ask_coordinators(&self.host, &config).await.map(|(_, report)| report);
+        }
+        let address = self.query(CurrentCoordinator).await.ok()??.address?;
+        inspect(&self.host, config.realm(), address, PROBE_PATIENCE).await
+    }
 }
 
 impl Site {
+    /// This machine, for what concerns the job `id`.
+    pub fn job(&self, id: JobId) -> JobSite<'_> {
+        JobSite { site: self, id }
+    }
+
     /// Does the `work` of an operator's command in a session, unless another command overtakes it.
     pub(crate) async fn for_operator<T>(
         &self,
@@ -422,6 +491,7 @@ pub(crate) async fn refuse_if_closed(site: &Site) -> Result<()> {
     query(site, ReadClosure).await?.map_or(Ok(()), Err).context("nothing was changed")
 }
 
+const REMOVED: &str = "the job has been removed";
 const NO_QUORUM: &str = "the voters or most stores do not answer, and nothing was changed: see `weir status`";
 pub(crate) const UNANSWERED: &str =
     "the voters or most stores do not answer, so this may or may not be done: it is safe to ask again";

@@ -16,6 +16,7 @@
 //!
 //! It needs Linux, for `/proc` and for children that die with their parent.
 
+pub mod added_jobs;
 pub mod backups;
 pub mod bucket;
 pub mod changes;

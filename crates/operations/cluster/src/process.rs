@@ -11,10 +11,17 @@ use rustix::process::{Pid, Signal};
 use serde::{Deserialize, Serialize};
 pub(crate) use weir::logs::NODE_VARIABLE;
 
-use crate::config::{Machine, Role};
+use crate::config::{Machine, Node, Role};
 
 /// Tells a machine of a local cluster its name. Its folder has that name in its working folder, wherever that is moved.
 pub(crate) const LOCAL_VARIABLE: &str = "WEIR_LOCAL_MACHINE";
+
+const JOB_PREFIX: &str = "job.";
+
+/// The name of the folder and the log of an added job's process, like `job.theft.worker-0`.
+pub(crate) fn name_in_job(job: &str, node: Node) -> String {
+    format!("{JOB_PREFIX}{job}.{}", node.name())
+}
 
 /// A running process of the cluster.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -23,6 +30,9 @@ pub struct Process {
     pub machine: String,
     /// What it does.
     pub role: Role,
+    /// The added job that it serves, if any.
+    #[serde(default)]
+    pub job: Option<String>,
     /// Its id on its computer.
     pub pid: u32,
     /// Its own folder. That of the role `machine` holds all the others.
@@ -86,19 +96,22 @@ impl ProcessTable {
 
     /// The process `supervisor`, which runs `machine` in `dir`, and then its children.
     pub fn family(&self, supervisor: u32, machine: &Machine, dir: &Path) -> Vec<Process> {
-        let describe = |stat: &Stat, role, dir| {
+        let describe = |stat: &Stat, role, job, dir| {
             let Stat { pid, started, paused, .. } = *stat;
-            Process { machine: machine.name.clone(), role, pid, dir, leader: false, paused, started }
+            Process { machine: machine.name.clone(), role, job, pid, dir, leader: false, paused, started }
         };
         let own = self.0.iter().filter(|stat| stat.pid == supervisor);
         let children = self.0.iter().filter(|stat| stat.parent == supervisor).filter_map(|stat| {
             let name = variable(stat.pid, NODE_VARIABLE)?;
-            // A worker that the plan no longer has may still be running.
-            let role = machine.roles.iter().copied().chain([Role::Worker]).find(|it| name.starts_with(it.name()))?;
-            Some(describe(stat, role, dir.join(name)))
+            let in_job = name.strip_prefix(JOB_PREFIX).and_then(|rest| rest.split_once('.'));
+            // A worker that the plan no longer has may still be running, and any machine may coordinate an added job.
+            let mut roles = machine.roles.iter().copied().chain([Role::Worker, Role::Coordinator]);
+            let role = roles.find(|it| in_job.map_or(&*name, |(_, node)| node).starts_with(it.name()))?;
+            Some(describe(stat, role, in_job.map(|(job, _)| job.to_owned()), dir.join(&name)))
         });
-        let mut family: Vec<_> = own.map(|stat| describe(stat, Role::Machine, dir.into())).chain(children).collect();
-        family.sort_by_key(|process| (process.role, process.dir.as_os_str().len(), process.dir.clone()));
+        let mut family: Vec<_> =
+            own.map(|stat| describe(stat, Role::Machine, None, dir.into())).chain(children).collect();
+        family.sort_by_key(|it| (it.job.clone(), it.role, it.dir.as_os_str().len(), it.dir.clone()));
         family
     }
 }

@@ -15,6 +15,7 @@ use weir_catalog::extents::{DeletableObjects, ExtentId, ForeignObjects};
 use weir_catalog::incarnations::{IsSystemAwaited, SYSTEM_TIMEOUT, System};
 use weir_catalog::intents::Intent;
 use weir_catalog::job::{Epoch, ImportProgress, ImportState};
+use weir_catalog::jobs::JobId;
 use weir_catalog::plan::ReadPlan;
 use weir_catalog::settings::Deletions;
 use weir_catalog::settings::LedgerFiles;
@@ -100,8 +101,9 @@ pub async fn set(site: &Site, intent: Option<Intent>, request: Set) -> Result<Ch
             Ok(edited.settings.to_catalog(&edited.connections))
         };
         let check = async |shared: &settings::Settings, systems| {
+            crate::added_jobs::check_new_systems(&meta.query(ReadPlan).await, &config, &under(shared))?;
             check_log(site, meta, shared).await?;
-            check_systems(site, checker.as_deref(), shared, systems, config.workers()).await
+            check_systems(site.job(JobId::FIRST), checker.as_deref(), shared, systems, config.workers()).await
         };
         if !delete {
             check_keeps_all(meta, edit).await?;
@@ -113,7 +115,11 @@ pub async fn set(site: &Site, intent: Option<Intent>, request: Set) -> Result<Ch
     let (old, new) = (under(&from), under(&to));
     let is_waiting = new.settings.awaits_import && query(site, ImportState).await? != ImportProgress::Over;
     let job = match from.restart_job_for(&to) && config.workers() > 0 && !is_waiting {
-        true => match site.host.timeout(patience.unwrap_or_default().min(LONGEST_WAIT), next_checkpoint(site)).await {
+        true => match site
+            .host
+            .timeout(patience.unwrap_or_default().min(LONGEST_WAIT), next_checkpoint(site.job(JobId::FIRST)))
+            .await
+        {
             Ok(epoch) => JobOutcome::Restarted(epoch?),
             Err(_) => JobOutcome::Stalled,
         },

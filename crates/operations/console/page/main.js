@@ -8,14 +8,14 @@ import { graph } from "./graph.js";
 import { figures, health, overdue, silence } from "./health.js";
 import { lag } from "./lag.js";
 import { groups, topics } from "./log.js";
-import { counts, keys, machines, recoveries, workers } from "./tables.js";
+import { counts, jobs, keys, machines, recoveries, workers } from "./tables.js";
 
 const PERIOD_MS = 2000;
 const LOG_PERIOD_MS = 6000;
 // By how much an answer may take longer than the one before. A machine that has just fallen silent costs a second.
 const SLACK_MS = 1500;
 const LOOK_PERIOD_MS = 200;
-const SECTIONS = { figures, lag, workers, graph, checkpoints, keys, counts, recoveries, machines };
+const SECTIONS = { figures, lag, workers, graph, checkpoints, keys, counts, recoveries, jobs, machines };
 
 let last = null;
 // When what is shown ceases to be current. By the wall clock, which goes on while a laptop sleeps.

@@ -79,6 +79,19 @@ export function recoveries({ recoveries }) {
   return table(columns, recoveries.toReversed());
 }
 
+export function jobs({ jobs }) {
+  if (!jobs?.length) return nothing("There is none. See weir job add.");
+  const used = ({ usage }) => usage.own_bytes + usage.held_bytes;
+  const columns = [
+    ["Job", (job) => job.name],
+    ["State", (job) => (job.state === "running" ? job.sentence : toned("warning", job.sentence)), "prose"],
+    ["Epoch", (job) => exactly(job.epoch), "number"],
+    ["Workers", (job) => job.workers, "number"],
+    ["Budget used", (job) => meter(Math.min(1, used(job) / (job.disk_mib * 2 ** 20)), bytes(used(job)))],
+  ];
+  return table(columns, jobs);
+}
+
 export function machines({ machines, job, health }) {
   const isSuspect = (machine) => machine.name === health.suspect;
   const trouble = (machine) => 4 * isSuspect(machine) + 2 * !machine.is_up + (machine.problems.length > 0);

@@ -11,11 +11,13 @@ use serde::de::DeserializeOwned;
 use tokio::runtime::Runtime;
 use tokio::time::error::Elapsed;
 use weir_catalog::intents::Intent;
+use weir_catalog::jobs::JobId;
+use weir_cluster::added_jobs::{self, JobState, JobStatus};
 use weir_cluster::{Config, LocalCluster, Machine, console_client, send_with_proof};
 use weir_runtime::{Tls, TlsFiles};
 
 use crate::Access;
-use crate::intent::{BEGIN_PATH, HEADER};
+use crate::intent::{BEGIN_PATH, HEADER, JOB_HEADER};
 use crate::reply::Explanation;
 
 /// Longer than a machine takes to find that it has no quorum.
@@ -35,6 +37,8 @@ pub struct Client {
     login: Option<Login>,
     http: reqwest::Client,
     runtime: Runtime,
+    /// The one that its requests are for.
+    job: JobId,
 }
 
 /// A user of a secured cluster.
@@ -99,6 +103,27 @@ impl Target {
     }
 }
 
+/// The same, for a command that concerns one of the cluster's jobs.
+#[derive(clap::Args)]
+pub struct JobTarget {
+    /// The cluster.
+    #[command(flatten)]
+    pub cluster: Target,
+    /// The job, if it is one that `weir job add` has added [default: the first]
+    #[arg(long = "name", value_name = "JOB")]
+    job_name: Option<String>,
+}
+
+impl JobTarget {
+    /// A client whose requests are for that job.
+    pub fn client(&self) -> Result<Client> {
+        self.cluster.client()?.for_job(self.job_name.as_deref().unwrap_or(FIRST_JOB))
+    }
+}
+
+/// What commands call a cluster's first job, after the schema of its tables.
+pub const FIRST_JOB: &str = "public";
+
 impl Client {
     /// Connects to nothing yet. On a secured cluster, one without a `login` shows the operator's certificate.
     pub fn new(config: &Config, login: Option<Login>) -> Result<Client> {
@@ -109,7 +134,45 @@ impl Client {
             (Some(_), ca_file) => Some(Tls::load(&TlsFiles { ca_file, ..TlsFiles::default() })?.config()),
             (None, Some(_)) => config.operator_credentials()?.map(|credentials| (*credentials.client()).clone()),
         };
-        Ok(Client { config: config.clone(), login, http: console_client(tls), runtime })
+        Ok(Client { config: config.clone(), login, http: console_client(tls), runtime, job: JobId::FIRST })
+    }
+
+    /// The jobs beside the first.
+    pub fn added_jobs(&self) -> Result<Vec<JobStatus>> {
+        let find = |machine: &Machine| self.request(machine, Method::POST, "/api/jobs/find").json(&());
+        match self.get(added_jobs::PATH) {
+            // A machine of an earlier release has none.
+            Err(error) if is_refusal(&error, StatusCode::NOT_FOUND) => Ok(Vec::new()),
+            Err(error) if is_refusal(&error, StatusCode::FORBIDDEN) => self.call(TRIES, "Try again", find),
+            listed => listed,
+        }
+    }
+
+    /// The one called `name`.
+    pub fn added_job(&self, name: &str) -> Result<JobStatus> {
+        let found = self.added_jobs()?.into_iter().find(|job| job.name == name);
+        found.with_context(|| format!("the cluster has no job `{name}`: see `weir job list`"))
+    }
+
+    /// Has its requests be for the job called `name`.
+    pub fn for_job(self, name: &str) -> Result<Client> {
+        if name == FIRST_JOB {
+            return Ok(self.for_job_id(JobId::FIRST));
+        }
+        let job = self.added_job(name)?;
+        anyhow::ensure!(job.state != JobState::Removing, "the job `{name}` is being removed. Nothing was changed");
+        Ok(self.for_job_id(job.id))
+    }
+
+    /// Has its requests be for `job`.
+    #[must_use]
+    pub fn for_job_id(self, job: JobId) -> Client {
+        Client { job, ..self }
+    }
+
+    /// The job that its requests are for.
+    pub fn job(&self) -> JobId {
+        self.job
     }
 
     /// Reads `path`, which may have parameters.
@@ -210,7 +273,7 @@ impl Client {
 
     fn request(&self, machine: &Machine, method: Method, path: &str) -> RequestBuilder {
         let url = machine.console_url(self.config.security.is_some()) + path;
-        let request = self.http.request(method, url);
+        let request = self.http.request(method, url).header(JOB_HEADER, self.job.0);
         match &self.login {
             Some(Login { user, password }) => request.basic_auth(user, Some(password)),
             None => request,

@@ -18,14 +18,14 @@ mod reply;
 mod routes;
 mod server;
 
-pub use client::{Client, Login, Target};
+pub use client::{Client, FIRST_JOB, JobTarget, Login, Target};
 #[doc(hidden)]
 pub use detached::serve_detached;
 pub use routes::{Access, Route};
 pub use server::serve;
 
 use bridge::Bridge;
-use intent::Intended;
+use intent::{ForJob, Intended};
 use reply::{Body, Failure, Reply};
 use routes::Routes;
 

@@ -5,6 +5,7 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 use weir_catalog::extents::{ExtentId, Span};
 use weir_catalog::job::ReleaseId;
+use weir_catalog::jobs::JobSettings;
 use weir_catalog::ledger::Retention;
 use weir_catalog::settings::{self, LedgerFiles};
 use weir_kafka::KnownBrokers;
@@ -47,6 +48,9 @@ pub struct Settings {
     /// Which of the ledger's files go to the bucket. Unless none do, archives stay on the stores.
     #[serde(skip)]
     pub ledger_files: LedgerFiles,
+    /// For an added job: how many bytes a second each worker may read of each topic.
+    #[serde(skip)]
+    pub read_rate: Option<u64>,
     /// Which program this process is.
     #[serde(skip)]
     pub program: ProgramId,
@@ -75,6 +79,7 @@ impl Default for Settings {
             kept_changes: Duration::from_secs(2 * 3600),
             awaits_import: false,
             ledger_files: LedgerFiles::default(),
+            read_rate: None,
             program: ProgramId::default(),
         }
     }
@@ -90,6 +95,19 @@ impl Settings {
             ledger_files: self.ledger_files,
             ledger: Retention { duration: self.kept_changes, ..Retention::default() },
             ..settings::Settings::default()
+        }
+    }
+
+    /// Those of an added job, which has these of its `own`.
+    #[must_use]
+    pub fn of_added_job(self, own: &JobSettings) -> Settings {
+        Settings {
+            workers: own.workers.into(),
+            interval: own.interval,
+            memory_budget: own.worker_memory_bytes,
+            read_rate: Some(own.read_rate),
+            awaits_import: false,
+            ..self
         }
     }
 

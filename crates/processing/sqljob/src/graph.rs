@@ -51,8 +51,9 @@ pub(crate) fn lay_out(
     // A view's changes all wait for the barrier anyway, and the ledger's share of the memory is free until then.
     let memory = pipeline.environment().settings.memory_budget as usize;
     let (buffer_bytes, output_bytes) = ((memory / 8 / buffers).min(MOST_BUFFERED_BYTES), memory / 8 / outputs.len());
-    // An upgrade may give any topic a primary key.
-    if order == Order::Stamps {
+    // An upgrade may give any topic a primary key. But stamps cost every flush a query, so an added job waits for that.
+    let may_need_order = pipeline.environment().meta.job().is_first() || !keyed_topics(&plan).is_empty();
+    if order == Order::Stamps && may_need_order {
         pipeline.keep_order_of_log();
     }
     let graph = Graph {

@@ -107,6 +107,11 @@ pub(crate) fn read(
     let horizons =
         BTreeMap::from_iter(sources.iter().filter_map(|(part, it)| Some((*part, it.dedup.as_ref()?.horizon))));
     let mut rows = decode(graph, topic, &sources).divert_errors(rejects);
+    // The first job's topics stay strict unless it says otherwise. An added job has to take a topic as it is.
+    let drops_repeats = horizons.len() == sources.len() && !graph.pipeline.environment().meta.job().is_first();
+    if drops_repeats || graph.plan.repeating_topics.contains(topic) {
+        graph.pipeline.tolerate(topic, weir::Hazard::Repeats);
+    }
     let timed = Vec::from_iter(sources.iter().filter(|(_, it)| it.watermark.is_some()).map(|(part, _)| *part));
     if !horizons.is_empty() || !timed.is_empty() {
         rows = drop_some(graph, topic, (horizons, timed), rows, rejects);

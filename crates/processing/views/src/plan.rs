@@ -33,6 +33,9 @@ pub struct Plan {
     /// Left to whoever runs it. Plans of 0.2.0 and 0.3.0 have none.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub provenance: Option<Provenance>,
+    /// The topics of the sources that say `repeats = 'allow'`. That changes no node.
+    #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
+    pub repeating_topics: BTreeSet<String>,
 }
 
 /// Where the state of a job's parts comes from. Releases before 0.4.0 could build state from only some of a source's
@@ -223,7 +226,8 @@ pub struct Sink {
 
 impl Plan {
     pub(crate) fn empty() -> Self {
-        Self { format: FORMAT, nodes: Vec::new(), relations: Vec::new(), sinks: Vec::new(), provenance: None }
+        let (nodes, relations, sinks, provenance, repeating_topics) = Default::default();
+        Self { format: FORMAT, nodes, relations, sinks, provenance, repeating_topics }
     }
 
     /// Gives it the earliest format that has all of its nodes.

@@ -31,7 +31,7 @@ pub fn message(kind: u8, body: &[u8]) {
     for statement in Statement::split(&text).unwrap_or_default() {
         if let Statement::Set { name, value, local } = statement {
             drop(session.set(&name, value.as_deref(), local));
-            let _ = (session.variables().statement_timeout(), session.variables().epoch());
+            let _ = (session.variables().statement_timeout(), session.variables().epochs());
         }
     }
 }

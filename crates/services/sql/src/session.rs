@@ -14,7 +14,7 @@ use weir_security::Visitor;
 use crate::error::{Result, SqlError, SqlState};
 use crate::objects::Objects;
 use crate::quota::{Quota, Reservation};
-use crate::source::{EpochChoice, LogSnapshot, Source, View};
+use crate::source::{EpochChoices, LogSnapshot, Source, View};
 use crate::statement::Statement;
 use crate::variables::{EPOCH, Variables};
 
@@ -78,7 +78,7 @@ struct Held {
     snapshot: Rc<Snapshot>,
     log: Rc<LogSnapshot>,
     /// The setting by which it was chosen.
-    epoch: Option<EpochChoice>,
+    epoch: EpochChoices,
 }
 
 #[derive(Clone)]
@@ -117,9 +117,9 @@ impl Session {
     /// What the next query must read. After `BEGIN`, the first one picks the epoch and the topics' bounds for all.
     pub async fn view(&mut self, source: &Source, visitor: Rc<Visitor>) -> Result<View> {
         if let Some(Block { held: held @ None, .. }) = &mut self.block {
-            let epoch = self.scope.current.epoch();
+            let epoch = self.scope.current.epochs();
             // In this order, the topics have all that the epoch covers.
-            let snapshot = Rc::new(source.snapshot(epoch.clone()).await?);
+            let snapshot = Rc::new(source.snapshot(&epoch).await?);
             *held = Some(Held { snapshot, log: Rc::new(source.log_snapshot().await?), epoch });
         }
         let view = self.preview(source, visitor).await?;
@@ -131,11 +131,11 @@ impl Session {
     pub async fn preview(&self, source: &Source, visitor: Rc<Visitor>) -> Result<View> {
         let settings = &self.scope.current;
         let (snapshot, log) = match self.held() {
-            Some(held) if held.epoch == settings.epoch() => (held.snapshot.clone(), Some(held.log.clone())),
+            Some(held) if held.epoch == settings.epochs() => (held.snapshot.clone(), Some(held.log.clone())),
             Some(_) => return Err(epoch_is_held()),
-            None => (Rc::new(source.snapshot(settings.epoch()).await?), None),
+            None => (Rc::new(source.snapshot(&settings.epochs()).await?), None),
         };
-        source.view(visitor, snapshot, log, settings.skips_expired(), self.now.unwrap_or_else(SystemTime::now)).await
+        source.view(visitor, snapshot, log, settings, self.now.unwrap_or_else(SystemTime::now)).await
     }
 
     pub fn holds_epoch(&self) -> bool {
@@ -263,8 +263,8 @@ impl Session {
 
     /// The next query would fail too, but this tells the client which statement was wrong.
     fn replace(&mut self, scope: Scope) -> Result<()> {
-        let epoch = scope.current.epoch();
-        if epoch != self.scope.current.epoch() && self.held().is_some_and(|held| held.epoch != epoch) {
+        let epoch = scope.current.epochs();
+        if epoch != self.scope.current.epochs() && self.held().is_some_and(|held| held.epoch != epoch) {
             return Err(epoch_is_held());
         }
         self.scope = scope;

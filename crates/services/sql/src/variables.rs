@@ -5,10 +5,9 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
-use weir_catalog::ledger::is_epoch_name;
 
 use crate::error::{Result, SqlState};
-use crate::source::EpochChoice;
+use crate::source::EpochChoices;
 
 pub(crate) const DATABASE: &str = "weir";
 pub(crate) const USER: &str = "weir";
@@ -146,9 +145,9 @@ impl Variables {
             EXPIRED_CHANGES | EXPIRED_RECORDS if value != "skip" => {
                 Err(SqlState::INVALID_SETTING.error(format!("{name} must be 'error' or 'skip'")))
             }
-            EPOCH if value.parse::<u64>().is_err() && !is_epoch_name(value) => {
-                Err(SqlState::INVALID_SETTING.error(format!("{EPOCH} must be an epoch's number or name, or DEFAULT")))
-            }
+            EPOCH if EpochChoices::parse(value).is_none() => Err(SqlState::INVALID_SETTING.error(format!(
+                "{EPOCH} must be an epoch's number or name, or DEFAULT. For an added job, write 'JOB:EPOCH'"
+            ))),
             "statement_timeout" if parse_duration(value).is_none() => {
                 Err(SqlState::INVALID_SETTING.error("statement_timeout must be like 500, '500ms', '5s' or '2min'"))
             }
@@ -241,10 +240,9 @@ impl Variables {
         self.all().filter(move |(name, ..)| is_reported(name)).map(|(name, value, _)| (name, value))
     }
 
-    /// The epoch to read, if not the newest.
-    pub fn epoch(&self) -> Option<EpochChoice> {
-        let choice = |text: &str| text.parse().map_or_else(|_| EpochChoice::Name(text.into()), EpochChoice::Number);
-        self.0.get(EPOCH).map(|text| choice(text))
+    /// The epochs to read, where not the newest.
+    pub fn epochs(&self) -> EpochChoices {
+        self.0.get(EPOCH).and_then(|text| EpochChoices::parse(text)).unwrap_or_default()
     }
 
     pub fn skips_expired(&self) -> SkipsExpired {

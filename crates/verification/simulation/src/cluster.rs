@@ -207,7 +207,7 @@ impl Cluster {
         });
     }
 
-    fn identity(&self, machine: &Machine, role: Role, index: u32, port: Option<u16>) -> Identity {
+    pub(crate) fn identity(&self, machine: &Machine, role: Role, index: u32, port: Option<u16>) -> Identity {
         let (zone, address) = (format!("z{}", self.zone_of(machine)), port.map(|port| machine.address(port)));
         Identity { machine: machine.name().to_owned(), zone, role, index, address, ..self.tool() }
     }
@@ -372,13 +372,15 @@ impl Cluster {
 
     /// Does what `weir upgrade` does, and says whether that is known to be accepted. `job` must fit if it `drops` those.
     pub(crate) async fn upgrade(&self, job: Job, drops: BTreeSet<String>) -> bool {
+        self.in_session(async |meta| self.upgrade_in(meta, job, drops).await).await.unwrap_or(false)
+    }
+
+    /// The same in a session, for the job that `meta` is for.
+    pub(crate) async fn upgrade_in(&self, meta: &Meta, job: Job, drops: BTreeSet<String>) -> bool {
         let file = Program { drops, ..self.programs.add(job.clone()) };
-        let upgrade = async |meta: &Meta| {
-            let mut tool = self.environments()(&self.simulation.host(), meta.clone());
-            tool.settings.program.digest = Some(file.digest.clone());
-            stored::upgrade(meta, &file, async || stored::check_fit(&tool, &job, &file.drops).await).await
-        };
-        let Some(outcome) = self.in_session(upgrade).await else { return false };
+        let mut tool = self.environments()(&self.simulation.host(), meta.clone());
+        tool.settings.program.digest = Some(file.digest.clone());
+        let outcome = stored::upgrade(meta, &file, async || stored::check_fit(&tool, &job, &file.drops).await).await;
         if let Err(error) = &outcome {
             reached("upgrade-cannot-be-checked");
             assert!(!format!("{error:#}").contains("cannot carry on"), "a program that fits is refused: {error:#}");

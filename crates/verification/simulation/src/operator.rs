@@ -123,7 +123,12 @@ impl Operator {
         let report = inspect(&host, cluster.tool().cluster.realm(), address, SECOND).await.ok_or("no report")?;
         let wanted = cluster.machines.iter().flat_map(|machine| {
             let workers = plan.workers_of(machine.name()).unwrap_or(cluster.founding_workers(machine));
-            (0..workers.into()).map(|index| NodeId { machine: machine.name().into(), role: Role::Worker, index })
+            (0..workers.into()).map(|index| NodeId {
+                machine: machine.name().into(),
+                role: Role::Worker,
+                index,
+                job: Default::default(),
+            })
         });
         let running: BTreeSet<_> = report.workers.iter().map(|worker| worker.name.clone()).collect();
         check(running == wanted.map(|node| node.to_string()).collect(), "the job runs on other workers")?;

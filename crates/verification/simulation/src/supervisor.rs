@@ -8,9 +8,15 @@ use std::time::Duration;
 use anyhow::Result;
 use ring::digest::{SHA256, digest};
 use weir_catalog::job::{JobRelease, Program};
+use weir_catalog::jobs::JobProcess;
+use weir_catalog::plan::ReadPlan;
 use weir_catalog::sessions::Role;
 use weir_engine::{Environment, Job, ProgramId, Settings, stored};
+use weir_meta::{Identity, Meta, Voters};
 use weir_runtime::faults::reached;
+use weir_runtime::{Address, Host};
+
+use crate::Cluster;
 
 /// Machines hear of a release at different times, so that old and new processes meet.
 const LONGEST_DELAY_MS: u64 = 1000;
@@ -67,6 +73,9 @@ impl Supervisor {
         let program = self.known.borrow().clone();
         let (running, job) = (program.clone(), self.programs.get(&program.digest));
         environment.settings = Settings { workers, program, ..settings };
+        if let Some(own) = stored::job_settings(&meta).await {
+            environment.settings = environment.settings.of_added_job(&own);
+        }
         let play = async {
             match role {
                 Role::Coordinator => weir_engine::coordinate(environment, job).await,
@@ -89,5 +98,64 @@ impl Supervisor {
             () = hear_of_another => Ok(()),
             Err(error) = play => Err(error),
         }
+    }
+}
+
+/// No machine starts the processes of an added job of this name.
+pub(crate) const HANGING_JOB: &str = "hanging";
+
+impl Cluster {
+    /// Has each machine run the added jobs' processes that the plan gives it. They all crash together.
+    pub(crate) fn run_added_jobs(&self) {
+        for machine in &self.machines {
+            let (own, environments) = (self.identity(machine, Role::Tool, 0, None), Rc::new(self.environments()));
+            let (programs, name) = (self.programs.clone(), machine.name().to_owned());
+            machine.run("jobs", async move |host| {
+                let (voters, mut running) = (Voters::of(&host, &own), BTreeMap::new());
+                let mut plan = voters.query(ReadPlan).await;
+                while let Ok(known) = &plan {
+                    let mut before = std::mem::take(&mut running);
+                    for (&job, planned) in known.jobs.iter().filter(|(_, job)| job.name != HANGING_JOB) {
+                        for JobProcess { role, index, port, .. } in
+                            planned.processes().into_iter().filter(|it| it.machine == name)
+                        {
+                            let address = Some(Address::new(&name, Cluster::FIRST_WORKER_PORT + port));
+                            let identity = Identity { role, index, address, job, ..own.clone() };
+                            let run = keep_running(
+                                host.clone(),
+                                identity,
+                                Supervisor::new(&programs, false),
+                                environments.clone(),
+                            );
+                            let key = (job, role, index, port);
+                            running.insert(key, before.remove(&key).unwrap_or_else(|| host.spawn(run)));
+                        }
+                    }
+                    // Only the end of a process ends its detached tasks, which would keep its session alive.
+                    if !before.is_empty() {
+                        return;
+                    }
+                    plan = voters.watch(ReadPlan, known).await;
+                }
+            });
+        }
+    }
+}
+
+async fn keep_running(
+    host: Host,
+    identity: Identity,
+    supervisor: Supervisor,
+    environments: Rc<impl Fn(&Host, Meta) -> Environment>,
+) {
+    loop {
+        let meta = Meta::join(&host, identity.clone()).await;
+        tokio::select! {
+            biased;
+            _ = meta.ended() => {}
+            _ = supervisor.run(identity.role, environments(&host, meta.clone())) => {}
+        }
+        drop(meta);
+        host.sleep(Duration::from_millis(100)).await;
     }
 }

@@ -8,7 +8,8 @@ use std::time::Duration;
 
 use anyhow::{Context, bail};
 use async_trait::async_trait;
-use weir_catalog::log::{ExpiredPeaks, JOB_HOLD, Survey, check_topic_name};
+use weir_catalog::log::{ExpiredPeaks, Survey, check_topic_name};
+use weir_engine::Environment;
 use weir_engine::{Edition, Partitions};
 use weir_kafka::{Client, Error, Metadata, OutsideKafka, Position, TopicId, TopicPartition};
 use weir_meta::Meta;
@@ -38,6 +39,8 @@ pub struct Topic<Decode> {
     pub(super) witness_group: Option<String>,
     /// Where to ask which topic has the name, and by how much the log's clock and offsets have jumped.
     pub(super) catalog: Option<Meta>,
+    /// How many bytes a second each reader may fetch, and by which clock.
+    pub(super) read_rate: Option<(Host, u64)>,
     pub(super) decode: Rc<Decode>,
 }
 
@@ -80,14 +83,27 @@ impl<T, Decode: Fn(Record<'_>) -> T> Topic<Decode> {
         Topic { client: self.client.sharing_brokers_with(client), ..self }
     }
 
-    pub(super) fn timed_by(self, meta: &Meta) -> Self {
-        Topic { catalog: Some(meta.clone()), ..self }
+    pub(super) fn in_job_of(self, Environment { host, meta, settings, .. }: &Environment) -> Self {
+        Topic { catalog: Some(meta.clone()), read_rate: settings.read_rate.map(|rate| (host.clone(), rate)), ..self }
     }
 
     fn new(client: Client, name: &str, home: Home, decode: Decode) -> Self {
-        let (id, fingerprints, read_before, excused, census, witness_group, catalog) = Default::default();
+        let (id, fingerprints, read_before, excused, census, witness_group, catalog, read_rate) = Default::default();
         let (name, decode) = (name.to_owned(), Rc::new(decode));
-        Topic { client, name, home, id, fingerprints, read_before, excused, census, witness_group, catalog, decode }
+        Topic {
+            client,
+            name,
+            home,
+            id,
+            fingerprints,
+            read_before,
+            excused,
+            census,
+            witness_group,
+            catalog,
+            read_rate,
+            decode,
+        }
     }
 }
 
@@ -104,10 +120,24 @@ impl<Decode> Topic<Decode> {
             census,
             witness_group,
             catalog,
+            read_rate,
             decode: _,
         } = self;
         let decode = Rc::new(decode);
-        Topic { client, name, home, id, fingerprints, read_before, excused, census, witness_group, catalog, decode }
+        Topic {
+            client,
+            name,
+            home,
+            id,
+            fingerprints,
+            read_before,
+            excused,
+            census,
+            witness_group,
+            catalog,
+            read_rate,
+            decode,
+        }
     }
 
     /// Says that the next reader's fingerprints go with `offsets`, though it may begin before them.
@@ -125,6 +155,10 @@ impl<Decode> Topic<Decode> {
 
     pub(super) fn locate<T: Copy>(&self, by_number: &BTreeMap<u32, T>) -> Vec<(TopicPartition, T)> {
         by_number.iter().map(|(&number, &value)| (TopicPartition::new(&self.name, number as i32), value)).collect()
+    }
+
+    fn hold(&self) -> String {
+        self.catalog.as_ref().map(Meta::job).unwrap_or_default().hold()
     }
 
     pub(super) fn is_built_in(&self) -> bool {
@@ -242,7 +276,7 @@ impl<Decode: 'static> Partitions for Topic<Decode> {
         let beginnings = (0..count as u32).map(|number| (number, 0)).collect();
         if let Home::BuiltIn { .. } = self.home {
             // The hold comes first, or the offsets could expire before it. The log extends it to later partitions.
-            self.client.commit_offsets(JOB_HOLD, &self.locate(&beginnings)).await?;
+            self.client.commit_offsets(&self.hold(), &self.locate(&beginnings)).await?;
         }
         self.list(&beginnings, Position::AfterExpired).await
     }
@@ -258,7 +292,7 @@ impl<Decode: 'static> Partitions for Topic<Decode> {
 
     async fn release(&self, offsets: &BTreeMap<u32, i64>) -> anyhow::Result<()> {
         let group = match &self.home {
-            Home::BuiltIn { .. } => JOB_HOLD,
+            Home::BuiltIn { .. } => &self.hold(),
             Home::Outside { group: Some(group), .. } => group,
             Home::Outside { group: None, .. } => return Ok(()),
         };

@@ -209,6 +209,11 @@ impl Extents {
         if extent.is_object() { 0 } else { self.confirmed_bytes(extent) }
     }
 
+    /// Those that `session` holds.
+    pub(crate) fn held_by(&self, session: SessionId) -> impl Iterator<Item = ExtentId> {
+        self.holds.range((session, ExtentId(0))..=(session, ExtentId(u64::MAX))).map(|(_, extent)| *extent)
+    }
+
     /// Whether the stores have to keep any bytes of `extent`.
     pub fn needs_copies(&self, extent: ExtentId) -> bool {
         self.counted_bytes(extent) > 0 && !self.is_offloaded(extent)

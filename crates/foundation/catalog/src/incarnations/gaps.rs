@@ -8,11 +8,28 @@ use weir_runtime::version::ClusterVersion;
 
 use super::{Loss, first_offset};
 use crate::job::Epoch;
+use crate::jobs::JobId;
 use crate::log::PartitionId;
-use crate::{Catalog, Query};
+use crate::{Catalog, JobQuery};
 
 impl Catalog {
-    pub(crate) fn gaps(&self) -> Gaps {
+    pub(crate) fn gaps_of(&self, job_id: JobId) -> Gaps {
+        let (first, slot) = (self.gaps(), &self.jobs[job_id]);
+        if job_id == JobId::FIRST {
+            return first;
+        }
+        let (first_epoch, mut offsets) = (slot.added.first_epoch, first.offsets);
+        let start = (first_epoch > Epoch(1)).then_some(EpochGap { after: Epoch(0), next: first_epoch });
+        if start.is_some() && offsets.iter().all(|gap| gap.epoch != first_epoch) {
+            offsets.push(LogGap { epoch: first_epoch, ..LogGap::default() });
+        }
+        let losses = slot.added.kept_at_losses.iter().map(|(&next, &after)| EpochGap { after, next });
+        // Topics are dated by the first job's epochs alone.
+        let skipped = slot.job.lost_records.skipped.clone();
+        Gaps { epochs: start.into_iter().chain(losses).collect(), offsets, skipped, ..Gaps::default() }
+    }
+
+    pub(super) fn gaps(&self) -> Gaps {
         let (losses, mut offsets) = (&self.incarnations.losses, Vec::new());
         for (index, Loss { epochs, ends }) in losses.iter().enumerate() {
             let existed = losses.get(index + 1).map_or(usize::MAX, |later| later.ends.len());
@@ -78,11 +95,11 @@ impl Catalog {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct ListGaps;
 
-impl Query for ListGaps {
+impl JobQuery for ListGaps {
     type Reply = Gaps;
 
-    fn answer(&self, catalog: &Catalog) -> Gaps {
-        catalog.gaps()
+    fn answer_for(&self, job_id: JobId, catalog: &Catalog) -> Gaps {
+        catalog.gaps_of(job_id)
     }
 }
 

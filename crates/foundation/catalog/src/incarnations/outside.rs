@@ -251,7 +251,7 @@ mod tests {
     fn only_a_process_that_waits_for_the_whole_timeout_can_say_that_a_system_is_away() {
         let mut catalog = restarted([2, 2, 2]);
         for (index, newest, awaits) in [(0, ClusterVersion::SECOND, true), (1, ClusterVersion::THIRD, false)] {
-            let node = NodeId { machine: "m".into(), role: Role::Coordinator, index };
+            let node = NodeId { machine: "m".into(), role: Role::Coordinator, index, job: Default::default() };
             let build = Versions { newest, ..Versions::SOURCE };
             let registration = Registration { node, zone: "m".into(), address: None, nonce: 0, replaces: None, build };
             let Outcome::Registered(session) = change(&mut catalog, Change::Register(registration)) else { panic!() };

@@ -29,7 +29,9 @@ pub use self::import::{
     StagedParts,
 };
 pub use self::lost_records::{ExcusedSources, LostRecords, NoteLost, ReadLostRecords, SkipLost};
-pub use self::program::{Course, EndReserve, JobRelease, OfferFirstProgram, Program, Release, ReleaseId, Upgrade};
+pub use self::program::{
+    Course, CurrentRelease, EndReserve, JobRelease, OfferFirstProgram, Program, Release, ReleaseId, Upgrade,
+};
 pub use self::savepoints::{
     CheckpointWanted, DeleteSavepoint, KeepLatestCheckpoint, ListSavepoints, Savepoint, TakeSavepoint,
 };
@@ -96,6 +98,13 @@ impl Job {
     /// The highest of its [references](Job::references) that is an object, or else 0.
     pub fn newest_object(&self) -> ExtentId {
         self.references().filter(|extent| extent.is_object()).max().unwrap_or_default()
+    }
+
+    /// Its programs and those of its savepoints, each with whether it needs that one in order to run.
+    pub fn programs(&self) -> impl Iterator<Item = (&Program, bool)> {
+        let Release { program, next, outdated, .. } = &self.release;
+        let kept = self.savepoints.values().flatten().filter_map(|(savepoint, _)| savepoint.program.as_ref());
+        program.iter().chain(next).map(|it| (it, true)).chain(kept.chain(outdated).map(|it| (it, false)))
     }
 
     /// Whether any generation has completed a checkpoint, and so has held all the input that it needs.
@@ -207,6 +216,9 @@ pub enum Refusal {
          old file"
     )]
     NothingStaged,
+    /// An added job cannot take the program.
+    #[error("{0}. Nothing was changed")]
+    Added(#[from] crate::jobs::Refusal),
 }
 
 /// Makes the sender the coordinator, if it is of the current release and there is no [other](CurrentCoordinator), and
@@ -227,7 +239,8 @@ impl JobCommand for ClaimJob {
         }
         let current = CurrentCoordinator.answer_for(job_id, catalog);
         let job = &mut catalog.jobs[job_id].job;
-        if self.0 != job.release.id && !planted("upgrade-skips-fence") {
+        let is_stopped = job.is_closing() && job.sinks_to_close().is_empty();
+        if (self.0 != job.release.id || is_stopped) && !planted("upgrade-skips-fence") {
             reached("old-program-is-refused");
             return Err(Refusal::Superseded);
         }
@@ -246,16 +259,18 @@ impl JobCommand for ClaimJob {
 impl Catalog {
     /// Whether `coordinator` is a suspect that a fit one can replace. It is not asked, as it may be too slow to answer.
     fn is_needless_suspect(&self, coordinator: SessionId) -> bool {
-        self.sessions.get(coordinator).is_some_and(|session| session.is_suspect)
-            && self.sessions.up(Role::Coordinator).any(Session::is_fit)
+        let suspect = self.sessions.get(coordinator).filter(|session| session.is_suspect);
+        suspect.is_some_and(|own| self.sessions.up_in(own.node.job, Role::Coordinator).any(Session::is_fit))
     }
 
     /// Whether the machine of `coordinator` is only slow, and `job` still commits. It then chooses when to hand over.
     fn is_slow_but_commits(&self, coordinator: &Session, job: &Job) -> bool {
         let is_slow = self.health.suspect(&coordinator.node.machine).is_some_and(|it| it.verdict.ailment.is_slowness());
-        let Some((at_ms, settings)) = job.completed_at_ms.zip(self.plan.settings.as_ref()) else { return false };
+        let Some((at_ms, interval)) = job.completed_at_ms.zip(self.plan.interval_of(coordinator.node.job)) else {
+            return false;
+        };
         let gap = Duration::from_millis(self.history.running_ms().saturating_sub(at_ms));
-        is_slow && job.is_established() && gap <= longest_commit_gap(settings.interval)
+        is_slow && job.is_established() && gap <= longest_commit_gap(interval)
     }
 }
 
@@ -267,7 +282,8 @@ impl JobCommand for GiveWay {
     type Reply = ();
 
     fn apply_to(self, job_id: JobId, catalog: &mut Catalog, context: &Context) {
-        if catalog.sessions.up(Role::Coordinator).any(|other| other.is_fit() && other.id != context.session) {
+        if catalog.sessions.up_in(job_id, Role::Coordinator).any(|other| other.is_fit() && other.id != context.session)
+        {
             catalog.jobs[job_id].job.coordinator.take_if(|session| *session == context.session);
         }
     }

@@ -13,6 +13,7 @@ use weir_runtime::version::ClusterVersion;
 
 use super::{Epoch, Generation, Job, Refusal, Staged};
 use crate::jobs::JobId;
+use crate::log::DeclareInputs;
 use crate::plan::{Duty, PlannedMachine};
 use crate::sessions::Role;
 use crate::{Catalog, Context, JobCommand, JobQuery};
@@ -96,6 +97,9 @@ pub struct Upgrade {
     /// What it means for a job in SQL.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub course: Option<Box<Course>>,
+    /// For an added job: the topics that it reads, and what it needs of them.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub inputs: Option<DeclareInputs>,
 }
 
 /// Where an upgrade of a job in SQL comes from, and where it leads. It needs cluster version 3.
@@ -112,8 +116,7 @@ impl JobCommand for Upgrade {
     type Reply = Result<ReleaseId, Refusal>;
 
     fn apply_to(self, job_id: JobId, catalog: &mut Catalog, _context: &Context) -> Self::Reply {
-        let Catalog { jobs, log, plan, .. } = catalog;
-        let job = &mut jobs[job_id].job;
+        let job = &catalog.jobs[job_id].job;
         let latest = job.latest_epoch();
         let missed_an_end = self.checked.is_some_and(|it| job.reserve_ends.range(..=latest).any(|&end| it < end));
         let is_overtaken = self.course.as_ref().is_some_and(|it| it.revision != job.upgrades.revision);
@@ -123,13 +126,16 @@ impl JobCommand for Upgrade {
             reached("upgrade-was-checked-too-early");
             return Err(Refusal::CheckedAnother);
         }
+        if job_id != JobId::FIRST {
+            catalog.admit_program(job_id, &self.inputs.unwrap_or_default())?;
+        }
+        let Catalog { jobs, log, plan, .. } = catalog;
+        let job = &mut jobs[job_id].job;
         (job.release.next, job.sinks.next) = (Some(self.program), self.sinks);
         if plan.version >= ClusterVersion::THIRD {
             job.upgrades.replace(self.course.and_then(|course| course.staged));
         }
-        if job_id == JobId::FIRST {
-            log.promise_to_job(self.added_topics);
-        }
+        log.promise_to_job(job_id, self.added_topics);
         // The checkpoint that ends a reserve must not come between the check and the new program.
         let is_ending = job.reserve_ends.last().is_some_and(|&end| end > latest);
         Ok(catalog.hand_over(job_id, is_ending))
@@ -158,7 +164,7 @@ impl JobCommand for EndReserve {
 }
 
 impl Job {
-    pub(super) fn latest_epoch(&self) -> Epoch {
+    pub(crate) fn latest_epoch(&self) -> Epoch {
         self.latest.map_or(Epoch(0), |checkpoint| checkpoint.epoch)
     }
 
@@ -233,9 +239,7 @@ impl Catalog {
         // A job that has never been claimed can still take an import.
         if job.generation > Generation(0) && !planted("upgrade-skips-fence") {
             (job.coordinator, job.generation) = (None, Generation(job.generation.0 + 1));
-            if job_id == JobId::FIRST {
-                self.plan.note_hand_over(job.generation, reason);
-            }
+            self.note_hand_over(job_id, reason);
         }
     }
 }
@@ -249,5 +253,17 @@ impl JobQuery for JobRelease {
 
     fn answer_for(&self, job_id: JobId, catalog: &Catalog) -> Release {
         catalog.jobs[job_id].job.release.clone()
+    }
+}
+
+/// Asks for [`Release::id`], which is cheap to watch.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct CurrentRelease;
+
+impl JobQuery for CurrentRelease {
+    type Reply = ReleaseId;
+
+    fn answer_for(&self, job_id: JobId, catalog: &Catalog) -> ReleaseId {
+        catalog.jobs[job_id].job.release.id
     }
 }

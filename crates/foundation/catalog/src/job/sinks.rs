@@ -21,6 +21,9 @@ pub(super) struct Sinks {
     pub is_inherited: bool,
     /// Those of the program that waits to take over.
     pub next: BTreeSet<String>,
+    /// Whether all are to be closed, because an added job is stopping.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    is_closing: bool,
 }
 
 impl Job {
@@ -29,12 +32,23 @@ impl Job {
         self.sinks.is_inherited
     }
 
-    pub(crate) fn has_open_sink(&self, name: &str) -> bool {
-        self.sinks.open.contains(name)
+    pub(crate) fn open_sinks(&self) -> &BTreeSet<String> {
+        &self.sinks.open
     }
 
-    /// The open sinks that keep a waiting program from taking over.
+    pub(crate) fn set_closing(&mut self, is_closing: bool) {
+        self.sinks.is_closing = is_closing;
+    }
+
+    pub(super) fn is_closing(&self) -> bool {
+        self.sinks.is_closing
+    }
+
+    /// The open sinks that keep a waiting program from taking over, or the job from stopping.
     pub(super) fn sinks_to_close(&self) -> BTreeSet<String> {
+        if self.sinks.is_closing {
+            return self.sinks.open.clone();
+        }
         let waits = self.awaits_upgrade() && !planted("upgrade-abandons-dropped-sink");
         if waits { &self.sinks.open - &self.sinks.next } else { BTreeSet::new() }
     }
@@ -79,7 +93,7 @@ pub struct CloseSinks(pub Generation);
 impl JobCommand for CloseSinks {
     type Reply = Result<(), Refusal>;
 
-    fn apply_to(self, job_id: JobId, catalog: &mut Catalog, _: &Context) -> Self::Reply {
+    fn apply_to(self, job_id: JobId, catalog: &mut Catalog, context: &Context) -> Self::Reply {
         let (CloseSinks(generation), job) = (self, &mut catalog.jobs[job_id].job);
         if generation != job.generation {
             return Err(Refusal::Fenced(generation));
@@ -87,6 +101,7 @@ impl JobCommand for CloseSinks {
         reached("upgrade-closes-sinks");
         job.sinks.open = &job.sinks.open - &job.sinks_to_close();
         catalog.switch_program(job_id);
+        catalog.finish_winding_down(job_id, context);
         Ok(())
     }
 }

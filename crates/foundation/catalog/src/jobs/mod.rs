@@ -4,8 +4,12 @@
 //! [readers](crate::ledger::Readers) belong to the cluster. A command or a query reaches a job in the envelope
 //! [`InJob`](crate::InJob), and one without an envelope reaches the [first](JobId::FIRST).
 //!
-//! No command adds a job yet. Code that calls [`Jobs::first`], or compares with [`JobId::FIRST`], still takes the first
-//! job for the only one. `journal/jobs-by-id.md` lists what each such place needs.
+//! The first job is what the cluster is for. An *added* job runs on what that leaves: it has budgets, and no say in the
+//! health of machines, in who leads a partition, or in when the plan takes effect.
+
+mod added;
+mod budget;
+mod planned;
 
 use std::collections::BTreeMap;
 use std::fmt;
@@ -13,6 +17,12 @@ use std::ops::{Index, IndexMut};
 
 use serde::{Deserialize, Serialize};
 
+pub(crate) use self::added::handle_event;
+pub use self::added::{
+    ChangeJob, DraftJob, ListAddedPrograms, ListJobs, ListedJob, Refusal, RemoveJob, Schema, files_of,
+};
+pub use self::budget::{JobUsage, LEDGER_SINK};
+pub use self::planned::{JobProcess, JobSettings, Phase, PlannedJob};
 use crate::extents::ExtentId;
 use crate::job::{Epoch, Job};
 use crate::ledger::Ledger;
@@ -25,6 +35,11 @@ pub struct JobId(pub u64);
 impl JobId {
     /// The job that every cluster has from its founding on.
     pub const FIRST: JobId = JobId(0);
+
+    /// Whether it is that one.
+    pub fn is_first(&self) -> bool {
+        *self == JobId::FIRST
+    }
 }
 
 impl fmt::Display for JobId {
@@ -47,6 +62,8 @@ pub struct JobSlot {
     pub ledger: Ledger,
     /// The topics that it writes, and the records that it has prepared for them.
     pub(crate) output: Output,
+    /// It stays empty for the first job.
+    pub(crate) added: added::Added,
 }
 
 impl JobSlot {
@@ -71,6 +88,8 @@ pub struct Jobs {
     slots: BTreeMap<JobId, JobSlot>,
     /// No job has had a greater id.
     newest: JobId,
+    /// The last epoch of the latest removed job of each name.
+    removed: BTreeMap<String, Epoch>,
 }
 
 impl Default for Jobs {
@@ -84,6 +103,7 @@ impl Default for Jobs {
 pub(crate) struct LaterJobs {
     slots: BTreeMap<JobId, JobSlot>,
     newest: JobId,
+    removed: BTreeMap<String, Epoch>,
 }
 
 impl Jobs {
@@ -116,21 +136,30 @@ impl Jobs {
         self.newest.0 += u64::from(step);
     }
 
-    #[cfg(test)]
-    pub(crate) fn add(&mut self) -> JobId {
-        self.newest.0 += 1;
-        self.slots.insert(self.newest, JobSlot::default());
+    fn next_id(&self) -> JobId {
+        JobId(self.newest.0 + 1)
+    }
+
+    pub(crate) fn add(&mut self, slot: JobSlot) -> JobId {
+        self.newest = self.next_id();
+        self.slots.insert(self.newest, slot);
         self.newest
     }
 
-    pub(crate) fn from_parts(first: JobSlot, LaterJobs { mut slots, newest }: LaterJobs) -> Jobs {
+    /// No job has had a later epoch or generation, and none would begin with one.
+    pub(crate) fn highest_number(&self) -> u64 {
+        let of_slot = |slot: &JobSlot| slot.decided_epoch().max(slot.added.first_epoch).0.max(slot.job.generation.0);
+        self.slots().map(of_slot).chain(self.removed.values().map(|epoch| epoch.0)).fold(0, u64::max)
+    }
+
+    pub(crate) fn from_parts(first: JobSlot, LaterJobs { mut slots, newest, removed }: LaterJobs) -> Jobs {
         slots.insert(JobId::FIRST, first);
-        Jobs { slots, newest }
+        Jobs { slots, newest, removed }
     }
 
     pub(crate) fn into_parts(self) -> (JobSlot, LaterJobs) {
-        let Jobs { mut slots, newest } = self;
-        (slots.remove(&JobId::FIRST).expect("the first job is never removed"), LaterJobs { slots, newest })
+        let Jobs { mut slots, newest, removed } = self;
+        (slots.remove(&JobId::FIRST).expect("the first job is never removed"), LaterJobs { slots, newest, removed })
     }
 }
 

@@ -36,6 +36,10 @@ pub fn is_epoch_name(name: &str) -> bool {
 }
 
 impl Ledger {
+    pub(crate) fn epoch_names(&self) -> impl Iterator<Item = &String> {
+        self.names.keys()
+    }
+
     /// Whether a reader may still be able to choose one of these epochs.
     pub(crate) fn may_choose_among(&self, epochs: RangeInclusive<Epoch>) -> bool {
         !epochs.is_empty() && *epochs.end() >= self.expired || self.names.values().any(|it| epochs.contains(&it.epoch))

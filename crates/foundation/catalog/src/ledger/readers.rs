@@ -50,6 +50,15 @@ impl Readers {
     }
 }
 
+impl Catalog {
+    /// Takes over the `references` of a job that is gone, for the readers that still have its tables.
+    pub(crate) fn retire_all(&mut self, references: impl Iterator<Item = ExtentId>) {
+        self.readers.next_version();
+        references.for_each(|extent| self.readers.retire(extent));
+        release_retired(self);
+    }
+}
+
 /// Releases the retired extents that no reader can still ask for.
 pub(super) fn release_retired(Catalog { readers, extents, sessions, .. }: &mut Catalog) {
     readers.pins.retain(|(session, _), _| !sessions.has_ended(*session));

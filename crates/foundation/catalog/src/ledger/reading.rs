@@ -14,7 +14,7 @@ use serde::{Deserialize, Serialize};
 use super::{EpochRecord, Ledger, Run, RunId, Table, TableSchema, Version};
 use crate::incarnations::Gaps;
 use crate::job::Epoch;
-use crate::jobs::JobId;
+use crate::jobs::{JobId, Schema};
 use crate::{Catalog, JobQuery};
 
 /// A page has about this many files, this many kept epochs, and this many offsets of epochs.
@@ -70,6 +70,9 @@ pub struct ViewUpdate {
     /// What to ask next, if this page is not the last. Until the last, the view lacks runs or epochs, and must not be read.
     #[serde(default)]
     pub next: Option<ReadView>,
+    /// In a view of the first job: the added jobs, each with its latest epoch at this version.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub schemas: Vec<Schema>,
 }
 
 /// One table in a [`ViewUpdate`].
@@ -118,7 +121,8 @@ impl JobQuery for ReadView {
             tables: tables.map(|(table, changed)| self.update(table, changed)).collect(),
             last_retirement: catalog.readers.last_retirement,
             names: ledger.names.iter().map(|(name, named)| (name.clone(), named.epoch)).collect(),
-            gaps: catalog.gaps(),
+            gaps: catalog.gaps_of(job_id),
+            schemas: if job_id == JobId::FIRST { catalog.schemas() } else { Vec::new() },
             next,
         })
     }

@@ -5,8 +5,8 @@ use std::collections::VecDeque;
 use serde::{Deserialize, Serialize};
 use weir_runtime::version::ClusterVersion;
 
-use super::Log;
 use super::holds::HeldOffsets;
+use super::{Log, PartitionId};
 use crate::extents::Extents;
 
 /// How many marks span one age. Records outstay their time by about one such part.
@@ -60,5 +60,23 @@ impl Log {
                 partition.segments.ripe_end = ripe.get(number).copied().unwrap_or(0);
             }
         }
+    }
+}
+
+impl Log {
+    /// The offset before which the records of a topic's partition are past their retention, whether or not they are held.
+    pub(super) fn end_of_expired(&self, topic: &str, number: usize, id: PartitionId) -> i64 {
+        let config = &self.layout.topics[topic].config;
+        let partition = &self.partitions[id.0 as usize];
+        let by_size =
+            config.partition_bytes().and_then(|bytes| partition.start_for_keeping(bytes, ClusterVersion::THIRD));
+        let by_age = config.age_ms().map_or_else(
+            || self.end_of_old(id),
+            |age_ms| {
+                let (at_ms, ends) = self.aging.get(topic)?.for_retention.0.front()?;
+                ends.get(number).copied().filter(|_| self.clock_ms - at_ms >= age_ms)
+            },
+        );
+        by_age.max(by_size).unwrap_or(0)
     }
 }

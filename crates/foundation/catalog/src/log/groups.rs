@@ -17,7 +17,8 @@ use weir_runtime::version::ClusterVersion;
 pub(super) use self::saved::SavedOffsets;
 pub use self::subscriptions::{AskOfHold, SubscribeHold};
 use super::lateness::{LastWrites, Late, NO_CONNECTION, Subject, Write};
-use super::{JOB_HOLD, Layout, Log, PartitionId, Sharers, Topic, UserId, rosters::Rosters};
+use super::{JOB_HOLD, Layout, Log, PartitionId, Sharers, Topic, UserId, is_job_hold, rosters::Rosters};
+use crate::jobs::JobId;
 use crate::sessions::SessionId;
 use crate::{Catalog, Command, Context, Query};
 
@@ -248,7 +249,7 @@ impl Groups {
     fn admit(&self, origin: Origin, id: &str, broker: SessionId, clock_ms: u64) -> Result<u64, GroupRefusal> {
         let group = self.by_id.get(id);
         // The job is no member of its hold, and a consumer that has strayed into it must not shut the job out.
-        if id == JOB_HOLD {
+        if is_job_hold(id) {
             return Ok(0);
         }
         let (presence, last_member_index) = group.map_or((None, 0), |it| (it.presence, it.last_member_index));
@@ -309,7 +310,7 @@ impl Groups {
         for (id, group) in &mut self.by_id {
             if version < ClusterVersion::THIRD {
                 group.unsubscribe(topic, &mut self.used_bytes);
-            } else if id != JOB_HOLD && group.committed().any(|(&it, _)| is_gone(it)) {
+            } else if !is_job_hold(id) && group.committed().any(|(&it, _)| is_gone(it)) {
                 let before = group.own_bytes();
                 group.outlived.insert(topic.to_owned());
                 group.subscribed.extend(group.founder.for_holds.then(|| topic.to_owned()));
@@ -355,7 +356,7 @@ impl Groups {
 
     fn has_room_for(&self, payer: Payer, CommitOffsets { origin, group, offsets }: &CommitOffsets) -> bool {
         // The job must never be refused. Without notes, the number of partitions bounds its hold.
-        if group == JOB_HOLD && offsets.iter().all(|(_, committed)| committed.note.is_empty()) {
+        if is_job_hold(group) && offsets.iter().all(|(_, committed)| committed.note.is_empty()) {
             return true;
         }
         let known = self.by_id.get(group);
@@ -394,7 +395,7 @@ impl Groups {
 
     /// Whether it may undo a later request although it sets no offset back: by a deletion, or by moving a hold on.
     fn may_give_up_a_place(&self, CommitOffsets { group, offsets, .. }: &CommitOffsets) -> bool {
-        let is_hold = group.starts_with(HOLD_PREFIX) && group != JOB_HOLD;
+        let is_hold = group.starts_with(HOLD_PREFIX) && !is_job_hold(group);
         self.by_id.contains_key(group) && offsets.iter().any(|(_, new)| is_hold || new.offset == NO_OFFSET)
     }
 
@@ -448,7 +449,7 @@ impl Groups {
     }
 
     /// Says whether there was a group `id`.
-    fn remove(&mut self, id: &str) -> bool {
+    pub fn remove(&mut self, id: &str) -> bool {
         let Some(group) = self.by_id.remove(id) else { return false };
         self.rosters.remove(id);
         refund(&mut self.used_bytes, group.founder, group.own_bytes());
@@ -560,7 +561,12 @@ impl From<Late> for GroupRefusal {
 impl Command for CommitOffsets {
     type Reply = Result<(), GroupRefusal>;
 
-    fn apply(mut self, Catalog { log, plan, .. }: &mut Catalog, context: &Context) -> Self::Reply {
+    fn apply(mut self, catalog: &mut Catalog, context: &Context) -> Self::Reply {
+        // A process that has yet to hear of its job's end must not put the hold back.
+        if JobId::of_hold(&self.group).is_some_and(|job_id| !catalog.is_active(job_id)) {
+            return Ok(());
+        }
+        let Catalog { log, plan, .. } = catalog;
         let payer = Payer { user: self.origin.user, for_holds: self.group.starts_with(HOLD_PREFIX) };
         let (origin, is_second) = (self.origin, plan.version >= ClusterVersion::SECOND);
         if !is_second {
@@ -585,7 +591,8 @@ impl Command for CommitOffsets {
         let removed = self.offsets.iter().filter(|(_, committed)| committed.offset == NO_OFFSET && is_outsiders);
         let removed = BTreeSet::from_iter(removed.map(|&(id, _)| id));
         let removes = !removed.is_empty();
-        let releasing = (is_second && removes && payer.for_holds && self.group != JOB_HOLD).then(|| self.group.clone());
+        let releasing =
+            (is_second && removes && payer.for_holds && !is_job_hold(&self.group)).then(|| self.group.clone());
         if is_second {
             log.groups.adopt(&self.group, &origin, payer);
         }

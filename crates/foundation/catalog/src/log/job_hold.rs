@@ -1,6 +1,6 @@
-//! The job's hold on the log, which follows its sources through upgrades.
+//! Each job's hold on the log, which follows its sources through upgrades.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use serde::{Deserialize, Serialize};
 
@@ -9,29 +9,87 @@ use crate::job::Generation;
 use crate::jobs::JobId;
 use crate::{Catalog, Context, JobCommand};
 
-/// The group whose offsets keep retention from passing what the job may still read.
+/// The group whose offsets keep retention from passing what the first job may still read.
 pub const JOB_HOLD: &str = "hold:job";
+
+/// What lies between that and the id, in the hold of an added job.
+const ADDED: &str = "/added-by-weir/";
+
+/// Whether `group` is the hold of a job, or would be.
+pub fn is_job_hold(group: &str) -> bool {
+    JobId::of_hold(group).is_some()
+}
+
+impl JobId {
+    /// The group that is its hold.
+    pub fn hold(self) -> String {
+        if self == JobId::FIRST { JOB_HOLD.to_owned() } else { format!("{JOB_HOLD}{ADDED}{}", self.0) }
+    }
+
+    /// The job whose hold `group` is, or would be.
+    pub fn of_hold(group: &str) -> Option<JobId> {
+        let id = match group.strip_prefix(JOB_HOLD)? {
+            "" => return Some(JobId::FIRST),
+            number => JobId(number.strip_prefix(ADDED)?.parse().ok()?),
+        };
+        (id.hold() == group).then_some(id)
+    }
+}
 
 impl Log {
     /// Holds `topics` for a program that cannot do so itself until it runs. They need not exist yet.
-    pub(crate) fn promise_to_job(&mut self, topics: BTreeSet<String>) {
-        self.promised_topics = topics;
+    pub(crate) fn promise_to_job(&mut self, job_id: JobId, topics: BTreeSet<String>) {
+        match job_id {
+            JobId::FIRST => self.promised_topics = topics,
+            // A job that was resumed may not have put its hold back yet.
+            _ => self.promised_to_added.entry(job_id).or_default().extend(topics),
+        }
     }
 
-    /// Whether the job reads `topic`, is about to, or may yet go back to a program that does.
-    pub(super) fn feeds_job(&self, topic: &str) -> bool {
+    fn end_promise(&mut self, job_id: JobId) {
+        match job_id {
+            JobId::FIRST => self.promised_topics.clear(),
+            _ => _ = self.promised_to_added.remove(&job_id),
+        }
+    }
+
+    /// Lets retention go on as if the added job were not there.
+    pub(crate) fn lift_hold(&mut self, job_id: JobId) {
+        self.end_promise(job_id);
+        self.groups.remove(&job_id.hold());
+    }
+
+    /// Holds all that is left of an added job's topics, until the job has said how far it has got.
+    pub(crate) fn hold_inputs_anew(&mut self, job_id: JobId) {
+        self.promise_to_job(job_id, self.layout.rules.inputs_of(job_id).map(|(name, _)| name.clone()).collect());
+    }
+
+    pub(crate) fn forget_reader(&mut self, job_id: JobId) {
+        self.lift_hold(job_id);
+        self.change_rules(|rules| rules.replace_inputs(job_id, BTreeMap::new()));
+    }
+
+    /// The jobs that read `topic`, are about to, or may yet go back to a program that does.
+    pub(super) fn jobs_fed_by(&self, topic: &str) -> impl Iterator<Item = JobId> {
         let is_held = |topic: &Topic| topic.ids().take(1).any(|first| self.groups.has_offset(JOB_HOLD, first));
-        self.layout.rules.is_input(topic)
+        let feeds_first = self.layout.rules.is_input(topic)
             || self.promised_topics.contains(topic)
-            || self.layout.topics.get(topic).is_some_and(is_held)
+            || self.layout.topics.get(topic).is_some_and(is_held);
+        // An added job's rules are set with its promise, and outlast its program until the next has a checkpoint.
+        feeds_first.then_some(JobId::FIRST).into_iter().chain(self.layout.rules.added_readers(topic))
+    }
+
+    pub(super) fn feeds_job(&self, topic: &str) -> bool {
+        self.jobs_fed_by(topic).next().is_some()
     }
 
     /// The partitions that a program which has yet to run needs whole.
     pub(super) fn promised_partitions(&self) -> impl Iterator<Item = PartitionId> {
-        self.partitions_of(&self.promised_topics)
+        let promises = self.promised_to_added.values().chain([&self.promised_topics]);
+        promises.flat_map(|topics| self.partitions_of(topics))
     }
 
-    /// About how many bytes the records take that the job has yet to commit, counting one copy.
+    /// About how many bytes the records take that the first job has yet to commit, counting one copy.
     pub(crate) fn uncommitted_bytes(&self) -> u64 {
         let held = self.groups.offsets_of(JOB_HOLD);
         let held = held.filter_map(|(id, offset)| Some((self.partitions.get(id.0 as usize)?, offset.max(0))));
@@ -39,6 +97,33 @@ impl Log {
         behind
             .map(|(partition, offset)| partition.bytes_between(offset, partition.bounds.end))
             .fold(0, u64::saturating_add)
+    }
+
+    /// About how many bytes the log keeps past their retention for an added job, in its topics and in all others.
+    pub(crate) fn expired_bytes_held_by(&self, job_id: JobId) -> u64 {
+        let offsets = BTreeMap::from_iter(self.groups.offsets_of(&job_id.hold()));
+        let promised = self.promised_to_added.get(&job_id);
+        let (mut own_bytes, mut shared) = (0, Vec::new());
+        for (name, _) in self.layout.rules.inputs_of(job_id) {
+            let Some(topic) = self.layout.topics.get(name) else { continue };
+            let is_promised = promised.is_some_and(|topics| topics.contains(name));
+            for (number, id) in topic.ids().enumerate() {
+                let partition = &self.partitions[id.0 as usize];
+                let offset = offsets.get(&id).copied().filter(|&offset| offset >= 0);
+                let whole = (is_promised || offset.is_none()).then(|| partition.bounds.earliest());
+                let held = offset.into_iter().chain(whole).min().unwrap_or(0).max(partition.bounds.origin);
+                let (from, expired) = (held.max(partition.bounds.start), self.end_of_expired(name, number, id));
+                own_bytes += if from < expired { partition.bytes_between(from, expired) } else { 0 };
+                shared.extend(topic.config.age_ms().is_none().then_some((id, held)));
+            }
+        }
+        own_bytes.saturating_add(self.expired_bytes_behind(&shared))
+    }
+
+    /// About how many bytes one copy of a topic's records takes.
+    pub(crate) fn bytes_of(&self, topic: &str) -> u64 {
+        let ids = self.layout.topics.get(topic).into_iter().flat_map(Topic::ids);
+        ids.map(|id| &self.partitions[id.0 as usize]).map(|it| it.bytes_between(it.bounds.start, it.bounds.end)).sum()
     }
 
     fn partitions_of(&self, topics: &BTreeSet<String>) -> impl Iterator<Item = PartitionId> {
@@ -63,11 +148,11 @@ impl JobCommand for NarrowJobHold {
 
     fn apply_to(self, job_id: JobId, Catalog { jobs, log, .. }: &mut Catalog, _: &Context) {
         let job = &mut jobs[job_id].job;
-        if job_id == JobId::FIRST && job.generation == self.generation && job.is_established() {
+        if job.generation == self.generation && job.is_established() {
             let kept = log.partitions_of(&self.kept).collect();
-            log.groups.keep_only(JOB_HOLD, &kept);
+            log.groups.keep_only(&job_id.hold(), &kept);
             if !job.awaits_upgrade() {
-                log.promised_topics.clear();
+                log.end_promise(job_id);
             }
         }
     }

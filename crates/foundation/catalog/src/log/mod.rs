@@ -47,6 +47,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use serde::{Deserialize, Serialize};
 use weir_runtime::version::ClusterVersion;
 
+use crate::jobs::JobId;
 use crate::sessions::{NodeId, Role};
 use crate::{Catalog, Context, Event};
 pub use advertised::{Advertise, Advertised, IsServing};
@@ -62,7 +63,7 @@ pub use groups::{
     HOLD_PREFIX, IsCommitted, ListGroups, Origin, Sender, SubscribeHold,
 };
 pub use index::{Bounds, Entry, FindRecords, Page, Want};
-pub use job_hold::{JOB_HOLD, NarrowJobHold};
+pub use job_hold::{JOB_HOLD, NarrowJobHold, is_job_hold};
 pub use lateness::{Late, Write};
 pub use layout::{Broker, BrokerId, Glance, Layout, LayoutVersion, PartitionId, Survey, Topic};
 pub use order::{Chronicle, KeepOrder, LatestStamp, ReadChronicles, Stamp};
@@ -78,7 +79,9 @@ pub use recoding::{DueRecodings, LogSize, MeasureLog, Recode, RecodedRange, Reco
 pub(crate) use retention::LastWrite;
 pub use retention::Retention;
 pub use rosters::{Applicant, ListRosters, ReadRosters, Roster, RosterMember, RosterOutcome, RosterPhase, StoreRoster};
-pub use rules::{CountRefusals, DeclareInputs, Hazard, ListRefusals, Refusals, Rules, Ruling, TIMESTAMP_AFTER_MAX_MS};
+pub use rules::{
+    CountRefusals, DeclareInputs, Hazard, InputRefusal, ListRefusals, Refusals, Rules, Ruling, TIMESTAMP_AFTER_MAX_MS,
+};
 pub use segments::{
     CompactedEnds, Compaction, CountCompactions, DueCopies, DueRewrites, FULL_SEGMENT_BYTES, LEAST_SETTLED_BYTES,
     Rewrite, Rewriting,
@@ -115,6 +118,9 @@ pub struct Log {
     groups: groups::Groups,
     /// The topics that an upgrade adds to the job. They are kept whole until the new program has a checkpoint.
     promised_topics: BTreeSet<String>,
+    /// The same for each added job.
+    #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
+    promised_to_added: BTreeMap<JobId, BTreeSet<String>>,
     history: retention::History,
     spreading: spread::Spreading,
     /// How long the cluster has run. Things expire by this, so that a wall clock that leaps ahead deletes nothing.

@@ -12,7 +12,7 @@ use weir_runtime::version::ClusterVersion;
 use super::{BrokerId, CreateTopic, Log, NAME_WAS_USED, Page, PartitionId, StagedPiece, TopicRefusal};
 use crate::extents::{self, ExtentId, Span};
 use crate::job::{Epoch, Generation};
-use crate::jobs::JobId;
+use crate::jobs::{JobId, JobSlot};
 use crate::ledger::TransactionId;
 use crate::{Catalog, Command, Context, JobCommand, JobQuery, Query};
 
@@ -52,6 +52,8 @@ pub enum OutputRefusal {
     Missing(TransactionId),
     #[error(transparent)]
     Extent(#[from] extents::Refusal),
+    #[error("another job writes the topic `{0}`, or reads it from producers; choose another name")]
+    Taken(String),
 }
 
 /// See [`CanOutput`].
@@ -64,6 +66,15 @@ impl Output {
         self.prepared.values().flatten().map(|chunk| chunk.span.extent)
     }
 
+    pub fn topics(&self) -> impl Iterator<Item = &String> {
+        self.topics.iter()
+    }
+
+    /// Whether any records of that epoch or an earlier one have yet to be committed or aborted.
+    pub fn has_prepared_through(&self, epoch: Epoch) -> bool {
+        self.committed < epoch && self.prepared.keys().any(|id| id.epoch <= epoch)
+    }
+
     fn check_current(&self, generation: Generation) -> Result<(), OutputRefusal> {
         if generation < self.generation { Err(OutputRefusal::Fenced(generation)) } else { Ok(()) }
     }
@@ -72,7 +83,16 @@ impl Output {
 impl Catalog {
     /// Whether a job writes to `topic` now.
     pub(super) fn is_written_by_job(&self, topic: &str) -> bool {
-        self.jobs.slots().any(|slot| slot.output.topics.contains(topic) && slot.job.has_open_sink(OUTPUT_SINK))
+        self.writer_of(topic).is_some()
+    }
+
+    /// An added job keeps its topics while it is stopped, and before it first opens its sinks.
+    fn writer_of(&self, topic: &str) -> Option<JobId> {
+        self.jobs.ids().into_iter().find(|&id| {
+            let JobSlot { job, output, .. } = &self.jobs[id];
+            let is_between_runs = id != JobId::FIRST && !job.is_established();
+            output.topics.contains(topic) && (job.open_sinks().contains(OUTPUT_SINK) || is_between_runs)
+        })
     }
 }
 
@@ -82,20 +102,30 @@ impl Catalog {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct CanOutput(pub BTreeMap<String, u32>);
 
-impl Query for CanOutput {
+impl JobQuery for CanOutput {
     type Reply = Result<(), OutputRefusal>;
 
-    fn answer(&self, Catalog { log, plan, .. }: &Catalog) -> Self::Reply {
+    fn answer_for(&self, job_id: JobId, catalog: &Catalog) -> Self::Reply {
+        let Catalog { log, plan, .. } = catalog;
         let mut new = self.0.keys().filter(|name| !log.layout.topics.contains_key(*name));
         match new.find(|name| plan.version < ClusterVersion::THIRD && log.may_have_used(name)) {
             Some(name) => Err(OutputRefusal::Topic(name.clone(), TopicRefusal::Exists)),
-            None => self.check(log),
+            None => self.check(job_id, catalog),
         }
     }
 }
 
 impl CanOutput {
-    fn check(&self, log: &Log) -> Result<(), OutputRefusal> {
+    fn check(&self, job_id: JobId, catalog: &Catalog) -> Result<(), OutputRefusal> {
+        let log = &catalog.log;
+        let is_taken = |name: &&String| {
+            let takes_producers = log.layout.topics.get(*name).is_none_or(|topic| !topic.is_output);
+            let starves_first = job_id != JobId::FIRST && takes_producers && log.layout.rules.is_input(name);
+            starves_first || catalog.writer_of(name).is_some_and(|writer| writer != job_id)
+        };
+        if let Some(taken) = self.0.keys().find(is_taken) {
+            return Err(OutputRefusal::Taken(taken.clone()));
+        }
         self.0.iter().try_for_each(|(name, &partitions)| match log.layout.topics.get(name) {
             None => log.check_new_topic(name, partitions).map_err(|it| OutputRefusal::Topic(name.clone(), it)),
             Some(topic) => {
@@ -116,7 +146,7 @@ impl JobCommand for FenceOutput {
     fn apply_to(self, job_id: JobId, catalog: &mut Catalog, context: &Context) -> Self::Reply {
         let FenceOutput(generation, topics) = self;
         catalog.jobs[job_id].output.check_current(generation)?;
-        topics.check(&catalog.log)?;
+        topics.check(job_id, catalog)?;
         for (name, &partitions) in &topics.0 {
             let made = CreateTopic { name: name.clone(), partitions, ..Default::default() }.apply(catalog, context);
             if let Some(refusal) = made.err().filter(|&refusal| refusal != TopicRefusal::Exists) {

@@ -7,21 +7,22 @@ use std::collections::BTreeMap;
 use serde::{Deserialize, Serialize};
 
 use super::{Broker, BrokerId, Layout, Topic};
-use crate::{Catalog, Command, Context};
+use crate::jobs::JobId;
+use crate::{Catalog, Context, JobCommand};
 
 /// The numbers of a topic's partitions, by the zone in which each is read.
 pub type Readers = BTreeMap<String, Vec<u32>>;
 
-/// A coordinator says where its generation reads each of these topics. If several jobs read one, the last counts.
+/// A coordinator says where its generation reads each of these topics. Only the first job moves leaders.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct PlaceReaders(pub BTreeMap<String, Readers>);
 
-impl Command for PlaceReaders {
+impl JobCommand for PlaceReaders {
     type Reply = ();
 
-    fn apply(self, Catalog { log, .. }: &mut Catalog, _: &Context) {
+    fn apply_to(self, job_id: JobId, Catalog { log, .. }: &mut Catalog, _: &Context) {
         let mut has_changed = false;
-        for (name, readers) in self.0 {
+        for (name, readers) in self.0.into_iter().filter(|_| job_id == JobId::FIRST) {
             if let Some(topic) = log.layout.topics.get_mut(&name).filter(|topic| topic.readers != readers) {
                 (topic.readers, has_changed) = (readers, true);
             }

@@ -368,6 +368,13 @@ impl Log {
         self.history.marks.pop_front_if(|_| may_go)
     }
 
+    /// What was written to all topics between the first old mark that one of these `held` offsets is behind, and the last.
+    pub(super) fn expired_bytes_behind(&self, held: &[(PartitionId, i64)]) -> u64 {
+        let old = || self.history.marks.iter().filter(|mark| self.is_old(mark));
+        let first = old().find(|mark| held.iter().any(|&(id, offset)| offset < mark.end_of(id)));
+        first.zip(old().next_back()).map_or(0, |(first, last)| last.bytes_written - first.bytes_written)
+    }
+
     /// Where `partition` ended at the newest mark that is old enough to go.
     pub(super) fn end_of_old(&self, partition: PartitionId) -> Option<i64> {
         self.history.marks.iter().rfind(|mark| self.is_old(mark)).map(|mark| mark.end_of(partition))

@@ -1,13 +1,14 @@
 //! What each topic takes, and a count of what it has refused.
 //!
 //! Three things that Kafka's protocol allows can make a job's results wrong with no sign of it: see [`Hazard`]. The log
-//! refuses each, unless the job has said that it copes.
+//! refuses each, unless every job that reads the topic has said that it copes. But no added job makes a topic refuse a
+//! producer that it has taken so far: the job is refused instead.
 
 use std::collections::{BTreeMap, BTreeSet};
 
 use serde::{Deserialize, Serialize};
 
-use super::{Log, TopicConfig};
+use super::{Log, PartitionId, TopicConfig};
 use crate::job::{JobRelease, ReleaseId};
 use crate::jobs::JobId;
 use crate::{Catalog, Command, Context, JobCommand, Query};
@@ -44,8 +45,11 @@ pub struct Rules {
 /// What sets one topic apart from the default.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 struct TopicRules {
-    /// If the job reads it, what the job tolerates there.
+    /// If the first job reads it, what that job tolerates there.
     job_tolerates: Option<BTreeSet<Hazard>>,
+    /// The same for each added job that reads it.
+    #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
+    added_tolerate: BTreeMap<JobId, BTreeSet<Hazard>>,
     /// Whether a job has asked that it be kept for ever.
     #[serde(default)]
     is_lasting: bool,
@@ -62,7 +66,47 @@ pub enum Ruling {
     Undecided,
 }
 
+/// Why an added job cannot read a topic.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
+#[allow(missing_docs)]
+pub enum InputRefusal {
+    #[error(
+        "the topic `{0}` takes producers that may store a record twice, and the job does not say that it copes with \
+         that. In SQL, give its source `dedup_by`, or else `repeats = 'allow'`. In Rust, tolerate `Hazard::Repeats`"
+    )]
+    Repeats(String),
+    #[error("the topic `{0}` takes timestamps far in the future, and the job does not tolerate those")]
+    FutureTimestamps(String),
+    #[error("the job would have the topic `{0}` kept for ever, which is for the first job or an administrator to say")]
+    Lasting(String),
+}
+
 impl Rules {
+    /// The topics that a job reads, and what it tolerates in each.
+    pub(super) fn inputs_of(&self, job_id: JobId) -> impl Iterator<Item = (&String, &BTreeSet<Hazard>)> {
+        self.by_topic.iter().filter_map(move |(name, rules)| match job_id {
+            JobId::FIRST => Some((name, rules.job_tolerates.as_ref()?)),
+            _ => Some((name, rules.added_tolerate.get(&job_id)?)),
+        })
+    }
+
+    pub(super) fn replace_inputs(&mut self, job_id: JobId, mut inputs: BTreeMap<String, BTreeSet<Hazard>>) {
+        inputs.keys().for_each(|name| _ = self.by_topic.entry(name.clone()).or_default());
+        for (name, topic) in &mut self.by_topic {
+            match (job_id, inputs.remove(name)) {
+                (JobId::FIRST, tolerated) => topic.job_tolerates = tolerated,
+                (_, Some(tolerated)) => _ = topic.added_tolerate.insert(job_id, tolerated),
+                (_, None) => _ = topic.added_tolerate.remove(&job_id),
+            }
+        }
+        self.by_topic.retain(|_, topic| *topic != TopicRules::default());
+    }
+
+    pub(super) fn added_readers(&self, topic: &str) -> impl Iterator<Item = JobId> + use<'_> {
+        self.by_topic.get(topic).into_iter().flat_map(|rules| rules.added_tolerate.keys().copied())
+    }
+
+    /// Whether the first job reads `topic`.
     pub(super) fn is_input(&self, topic: &str) -> bool {
         self.by_topic.get(topic).is_some_and(|rules| rules.job_tolerates.is_some())
     }
@@ -93,18 +137,21 @@ impl Rules {
         }
     }
 
-    /// Whether the job reads `topic`, and has said that it copes with `hazard` there.
+    /// Whether the first job reads `topic`, and all that do have said that they cope with `hazard` there.
     pub fn is_tolerated(&self, topic: &str, hazard: Hazard) -> bool {
         self.is_input(topic) && self.on(topic, hazard) == Ruling::Allowed
     }
 
     /// What `topic` does about `hazard`.
     pub fn on(&self, topic: &str, hazard: Hazard) -> Ruling {
-        match self.by_topic.get(topic).and_then(|rules| rules.job_tolerates.as_ref()) {
+        let rules = self.by_topic.get(topic);
+        let added = || rules.into_iter().flat_map(|rules| rules.added_tolerate.values());
+        match rules.and_then(|rules| rules.job_tolerates.as_ref()) {
+            _ if added().any(|tolerated| !tolerated.contains(&hazard)) => Ruling::Refused,
             Some(tolerated) if tolerated.contains(&hazard) => Ruling::Allowed,
             Some(_) => Ruling::Refused,
             None if self.has_job && !self.knows_inputs => Ruling::Undecided,
-            None if hazard == Hazard::FutureTimestamps => Ruling::Refused,
+            None if hazard == Hazard::FutureTimestamps && added().next().is_none() => Ruling::Refused,
             None => Ruling::Allowed,
         }
     }
@@ -127,6 +174,30 @@ impl Log {
         if self.layout.rules.has_job != has_job {
             self.change_rules(|rules| rules.has_job = has_job);
         }
+    }
+
+    /// Has the topics follow what an added job needs, unless one would then refuse a producer that it takes now.
+    pub(crate) fn admit_reader(&mut self, job_id: JobId, inputs: &DeclareInputs) -> Result<(), InputRefusal> {
+        let rules = &self.layout.rules;
+        for (name, tolerated) in &inputs.topics {
+            let topic = self.layout.topics.get(name);
+            let has_records = |id: PartitionId| self.partitions[id.0 as usize].end_of_records() > 0;
+            let is_in_use = self.feeds_job(name) || topic.is_some_and(|topic| topic.ids().any(has_records));
+            let has_producers = is_in_use && topic.is_none_or(|topic| !topic.is_output);
+            let tightens =
+                |hazard| has_producers && !tolerated.contains(&hazard) && rules.on(name, hazard) != Ruling::Refused;
+            let is_lasting = rules.by_topic.get(name).is_some_and(|it| it.is_lasting);
+            if tightens(Hazard::Repeats) {
+                return Err(InputRefusal::Repeats(name.clone()));
+            } else if tightens(Hazard::FutureTimestamps) {
+                return Err(InputRefusal::FutureTimestamps(name.clone()));
+            } else if inputs.lasting.contains(name) && rules.is_input(name) && !is_lasting {
+                return Err(InputRefusal::Lasting(name.clone()));
+            }
+        }
+        let guarded = inputs.keeping_guards_of(job_id, rules);
+        self.change_rules(|rules| rules.replace_inputs(job_id, guarded.topics));
+        Ok(())
     }
 
     pub(super) fn count_refusals(&mut self, topic: String, hazard: Hazard, count: u64) {
@@ -155,7 +226,7 @@ impl Log {
 }
 
 /// Says which topics the job reads, before it creates any. It changes nothing if its program has been replaced.
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct DeclareInputs {
     /// The release of the program that says so.
     pub release: ReleaseId,
@@ -169,9 +240,9 @@ pub struct DeclareInputs {
 impl DeclareInputs {
     /// What a program may declare before its first checkpoint: this, but with all that `rules` refuse for the job's sake.
     /// Until then the job can go back to the program that needed those refusals.
-    pub fn keeping_guards_of(&self, rules: &Rules) -> DeclareInputs {
+    pub fn keeping_guards_of(&self, job_id: JobId, rules: &Rules) -> DeclareInputs {
         let mut guarded = self.clone();
-        for (name, before) in rules.by_topic.iter().filter_map(|(name, it)| Some((name, it.job_tolerates.as_ref()?))) {
+        for (name, before) in rules.inputs_of(job_id) {
             guarded.topics.entry(name.clone()).or_insert_with(|| before.clone()).retain(|it| before.contains(it));
         }
         guarded
@@ -182,14 +253,12 @@ impl JobCommand for DeclareInputs {
     type Reply = ();
 
     fn apply_to(self, job_id: JobId, catalog: &mut Catalog, _: &Context) {
-        if job_id == JobId::FIRST && self.release == JobRelease.answer(catalog).id {
+        let (release, is_first) = (JobRelease.answer_in(job_id, catalog), job_id == JobId::FIRST);
+        // The rules of an added job already have what its next program needs.
+        if self.release == release.id && (is_first || release.next.is_none()) {
             catalog.log.change_rules(|rules| {
-                rules.by_topic.values_mut().for_each(|topic| topic.job_tolerates = None);
-                for (name, tolerated) in self.topics {
-                    rules.by_topic.entry(name).or_default().job_tolerates = Some(tolerated);
-                }
-                rules.by_topic.retain(|_, topic| *topic != TopicRules::default());
-                rules.knows_inputs = true;
+                rules.replace_inputs(job_id, self.topics);
+                rules.knows_inputs |= is_first;
             });
             self.lasting.iter().for_each(|name| catalog.log.make_lasting(name));
         }

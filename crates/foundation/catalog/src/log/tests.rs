@@ -46,7 +46,10 @@ impl Fixture {
     }
 
     fn join(&mut self, machine: &str, role: Role) -> SessionId {
-        let (node, address) = (NodeId { machine: machine.into(), role, index: 0 }, Some(Address::new(machine, 1)));
+        let (node, address) = (
+            NodeId { machine: machine.into(), role, index: 0, job: Default::default() },
+            Some(Address::new(machine, 1)),
+        );
         match self.change(Change::Register(Registration {
             node,
             zone: machine.into(),

@@ -5,7 +5,8 @@ use std::collections::BTreeMap;
 use serde::{Deserialize, Serialize};
 use weir_runtime::version::ClusterVersion;
 
-use super::{Hazard, JOB_HOLD, Log, LogPolicy, PartitionId, Ruling, Topic, TopicConfig};
+use super::{Hazard, Log, LogPolicy, PartitionId, Ruling, Topic, TopicConfig};
+use crate::jobs::JobId;
 use crate::{Catalog, Command, Context, Query};
 
 /// Those of deleted topics count too, since no id is given out twice.
@@ -280,7 +281,9 @@ impl Catalog {
     ) -> Result<(), TopicRefusal> {
         let (held, feeds_job) = (self.held_offsets(), self.log.feeds_job(topic));
         // Nothing says how far the job has read if its hold was lifted.
-        let may_go = |(id, start)| held.allow(id, start) && (!feeds_job || self.log.groups.has_offset(JOB_HOLD, id));
+        let holds = Vec::from_iter(self.log.jobs_fed_by(topic).map(JobId::hold));
+        let may_go =
+            |(id, start)| held.allow(id, start) && holds.iter().all(|hold| self.log.groups.has_offset(hold, id));
         match starts.into_iter().all(may_go) {
             true => Ok(()),
             false if feeds_job => Err(TopicRefusal::JobNeedsIt),

@@ -11,7 +11,7 @@ use super::Revision;
 use crate::job::Generation;
 use crate::jobs::JobId;
 use crate::sessions::{Role, Session, SessionId};
-use crate::{Catalog, Context, JobCommand, Query};
+use crate::{Catalog, Context, JobCommand, JobQuery, Query};
 
 /// What the plan asks of one coordinator.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -36,20 +36,26 @@ pub struct Assignment {
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub struct AssignmentOf(pub SessionId);
 
-impl Query for AssignmentOf {
+impl JobQuery for AssignmentOf {
     type Reply = Assignment;
 
-    fn answer(&self, catalog: &Catalog) -> Assignment {
+    fn answer_for(&self, job_id: JobId, catalog: &Catalog) -> Assignment {
         let plan = &catalog.plan;
-        Assignment {
+        let first = Assignment {
             revision: plan.revision,
             is_pending: !plan.is_enacted(),
             should_hand_over: catalog.should_hand_over(self.0),
-            interval: plan.settings.as_ref().map(|settings| settings.interval),
-            places: plan.wanted.places(),
+            interval: plan.interval_of(job_id),
+            places: plan.jobs.get(&job_id).map_or_else(|| plan.wanted.places(), |job| job.places(&plan.wanted)),
             reason: plan.reason.clone(),
             handed_over_at: plan.handed_over_at,
+        };
+        if job_id == JobId::FIRST {
+            return first;
         }
+        // No machine waits for an added job.
+        let (handed_over_at, reason) = catalog.jobs[job_id].added.handed_over.clone().unzip();
+        Assignment { is_pending: false, handed_over_at, reason: reason.unwrap_or(first.reason), ..first }
     }
 }
 
@@ -78,8 +84,13 @@ impl JobCommand for Enact {
     type Reply = ();
 
     fn apply_to(self, job_id: JobId, catalog: &mut Catalog, context: &Context) {
-        // The plan has workers only for the first job.
-        if job_id != JobId::FIRST || catalog.jobs[job_id].job.coordinator != Some(context.session) {
+        if catalog.jobs[job_id].job.coordinator != Some(context.session) {
+            return;
+        } else if job_id != JobId::FIRST {
+            if self.hands_over {
+                catalog.jobs[job_id].job.coordinator = None;
+                catalog.note_hand_over(job_id, "its coordinator's machine is slow, or about to stop".to_owned());
+            }
             return;
         }
         if self.revision == catalog.plan.revision {
@@ -104,7 +115,8 @@ impl Catalog {
     pub(crate) fn should_hand_over(&self, coordinator: SessionId) -> bool {
         let stands_back = |session: &Session| self.plan.wanted.stands_back(&session.node.machine);
         let Some(own) = self.sessions.get(coordinator).filter(|own| stands_back(own)) else { return false };
-        self.sessions.up(Role::Coordinator).any(|other| !stands_back(other) && (own.is_suspect || !other.is_suspect))
+        let mut others = self.sessions.up_in(own.node.job, Role::Coordinator);
+        others.any(|other| !stands_back(other) && (own.is_suspect || !other.is_suspect))
     }
 
     /// With no generation to spare, there is no better moment to wait for.

@@ -11,6 +11,9 @@ mod membership;
 mod restart;
 mod survival;
 
+use std::collections::BTreeMap;
+use std::time::Duration;
+
 use serde::{Deserialize, Serialize};
 use weir_runtime::version::ClusterVersion;
 
@@ -22,6 +25,7 @@ pub use restart::{Restart, Restarted};
 pub use survival::{Flaw, Survival};
 
 use crate::job::Generation;
+use crate::jobs::{JobId, PlannedJob};
 use crate::settings::Settings;
 use crate::{Catalog, Context, Event, Query};
 
@@ -48,6 +52,9 @@ pub struct Plan {
     pub reason: String,
     /// The last generation of the coordinator that last resigned.
     pub handed_over_at: Option<Generation>,
+    /// The jobs beside the first. There are none before cluster version 3.
+    #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
+    pub jobs: BTreeMap<JobId, PlannedJob>,
 }
 
 /// Numbers the states of a [`Plan`].
@@ -55,9 +62,10 @@ pub struct Plan {
 pub struct Revision(pub u64);
 
 impl Plan {
-    /// Has the coordinator after `last` report a planned change, and not a recovery.
-    pub(crate) fn note_hand_over(&mut self, last: Generation, reason: String) {
-        (self.handed_over_at, self.reason) = (Some(last), reason);
+    /// The time between a job's checkpoints, once the cluster has settings.
+    pub fn interval_of(&self, job_id: JobId) -> Option<Duration> {
+        let own = self.jobs.get(&job_id).map(|job| job.settings.interval);
+        own.or(self.settings.as_ref().map(|settings| settings.interval))
     }
 
     /// Whether the cluster has its machines and settings.
@@ -82,10 +90,20 @@ impl Plan {
 }
 
 impl Catalog {
+    /// Has the job's next coordinator report a planned change, and not a recovery.
+    pub(crate) fn note_hand_over(&mut self, job_id: JobId, reason: String) {
+        let slot = &mut self.jobs[job_id];
+        match job_id {
+            JobId::FIRST => (self.plan.handed_over_at, self.plan.reason) = (Some(slot.job.generation), reason),
+            _ => slot.added.handed_over = Some((slot.job.generation, reason)),
+        }
+    }
+
     /// Tells the stores and the brokers of a change to the plan.
     pub(crate) fn revise_plan(&mut self) {
         self.plan.revision.0 += 1;
-        self.jobs.ids().into_iter().for_each(|job_id| self.count_offers(job_id));
+        self.count_offers(JobId::FIRST);
+        self.place_jobs();
         self.extents.follow_plan(&self.plan.wanted);
         self.log.follow_plan(&self.plan.wanted, &self.sessions);
     }

@@ -186,7 +186,7 @@ impl Judge {
 
     /// Brings each machine's silence and standing up to date, and says after how many ticks one is silent.
     fn call_roll(&mut self, catalog: &Catalog) -> u64 {
-        let workers = || catalog.sessions.iter().filter(|session| session.node.role == Role::Worker);
+        let workers = || catalog.sessions.iter().filter(|it| it.node.role == Role::Worker && it.node.job.is_first());
         self.workers = workers().count();
         self.calling_workers = workers().filter(|it| self.presence.silence(it.id) < ticks(SLOT * 2)).count();
         let had_prober = Vec::from_iter(self.machines.iter().map(|machine| machine.silence.is_some()));
@@ -228,8 +228,9 @@ impl Judge {
         }
     }
 
+    /// An added job's processes get only the processor time that is left, so their waits say nothing of their machine.
     fn machine_of(&self, catalog: &Catalog, session: SessionId) -> Option<MachineId> {
-        self.ids.get(&catalog.sessions.get(session)?.node.machine).copied()
+        self.ids.get(&catalog.sessions.get(session).filter(|it| it.node.job.is_first())?.node.machine).copied()
     }
 }
 

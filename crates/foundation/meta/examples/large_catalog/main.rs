@@ -144,7 +144,10 @@ impl Voter<'_> {
 
     fn register(&mut self, machine: usize, role: Role) -> SessionId {
         let zone = format!("made-up-{machine}");
-        let (node, address) = (NodeId { machine: zone.clone(), role, index: 0 }, Some(Address::new("127.0.0.1", 0)));
+        let (node, address) = (
+            NodeId { machine: zone.clone(), role, index: 0, job: Default::default() },
+            Some(Address::new("127.0.0.1", 0)),
+        );
         let registration = Registration { node, zone, address, nonce: 0, replaces: None, build: Default::default() };
         match self.change(Change::Register(registration)) {
             Outcome::Registered(session) => session,

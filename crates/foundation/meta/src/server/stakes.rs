@@ -42,6 +42,7 @@ impl Stake {
             GrowDictionaries(_) | ReserveOffload(_) | OfferObject(_) => Stake::Housekeeping,
             MarkIdle(_) | ConfigureTopic(_) | DeleteTopic(_) | DeleteRecords(_) | ChangeTopic(_) => Stake::Promise,
             UndeleteTopic(_) | PurgeTopic(_) => Stake::Promise,
+            DraftJob(_) | ChangeJob(_) | RemoveJob(_) => Stake::Promise,
             SpareExtents(_) | NoteBackup(_) | AnnouncePoint(_) | ReportSystem(_) => Stake::Housekeeping,
             ReportRoom(_) | KeepOrder(_) | VouchForTime(_) | CountDuplicates(_) => Stake::Housekeeping,
             PauseRelaying(_) | PlaceReaders(_) | Advertise(_) => Stake::Housekeeping,

@@ -199,7 +199,14 @@ impl Witnesses {
             self.stores.entry(member.machine.clone()).or_default().behind.get_or_insert((index, self.ticks));
         }
         let is_up = |Member { machine, standing, .. }: &Member| {
-            let successor = || sessions.of_node(&NodeId { machine: machine.clone(), role: Role::Store, index: 0 });
+            let successor = || {
+                sessions.of_node(&NodeId {
+                    machine: machine.clone(),
+                    role: Role::Store,
+                    index: 0,
+                    job: Default::default(),
+                })
+            };
             sessions.get(standing.session).or_else(successor).is_some_and(|session| session.is_up)
         };
         let is_excused = |member: &Member| self.stores.get(&member.machine).is_some_and(|it| it.is_excused(self.ticks));

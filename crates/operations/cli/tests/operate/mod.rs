@@ -1,5 +1,6 @@
 //! Watching, changing and securing a cluster of real processes.
 
+mod added_jobs;
 mod backups;
 mod changes;
 mod console;

@@ -148,6 +148,10 @@ impl<'a> Filling<'a> {
         };
 
         let (mut connections, mut own_group) = (systems.replaced_by(given)?, None);
+        ensure!(
+            backup.catalog().plan.jobs.is_empty() || connections.kafka.is_none() && connections.postgres.is_none(),
+            "the backup has several jobs, which need Weir's own log and ledger. Nothing was changed"
+        );
         let (mut restore, mut founding) = found(&connections)?;
         let keeps_group = match systems.shared_group(&connections) {
             None => true,

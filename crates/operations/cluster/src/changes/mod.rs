@@ -9,6 +9,7 @@ use serde::{Deserialize, Serialize};
 use weir_catalog::extents::LoadOf;
 use weir_catalog::intents::{Intent, LastIntent};
 use weir_catalog::job::{CurrentCoordinator, ImportProgress, ImportState, JobRelease};
+use weir_catalog::jobs::JobId;
 use weir_catalog::log::Survey;
 use weir_catalog::plan::{Change, ChangePlan, Duty, Membership, Plan, PlannedMachine, ReadPlan};
 use weir_catalog::sessions::{self, ListSessions, NodeId};
@@ -128,7 +129,7 @@ pub async fn submit(site: &Site, intent: Option<Intent>, request: Request) -> Re
     // PostgreSQL has room for only so many prepared transactions, and each worker needs one.
     if config.connections.postgres.is_some() && workers > plan.wanted.workers() {
         let sinks = Systems { sinks: true, ..Systems::default() };
-        check_systems(site, None, settings, sinks, workers).await.context("nothing was changed")?;
+        check_systems(site.job(JobId::FIRST), None, settings, sinks, workers).await.context("nothing was changed")?;
     }
     let submit = async {
         let meta = Meta::join(&site.host, site.config().tool()).await;
@@ -293,7 +294,12 @@ fn job_remaining(
     }
     let active = machines.iter().filter(|machine| plan.wanted.resting.as_ref() != Some(&machine.zone));
     let nodes = active.flat_map(|it| {
-        (0..it.workers.into()).map(|index| NodeId { machine: it.name.clone(), role: sessions::Role::Worker, index })
+        (0..it.workers.into()).map(|index| NodeId {
+            machine: it.name.clone(),
+            role: sessions::Role::Worker,
+            index,
+            job: JobId::FIRST,
+        })
     });
     let running: BTreeSet<_> = report.workers.into_iter().map(|worker| worker.name).collect();
     let nodes = nodes.filter(|node| !suspects.contains(node.machine.as_str()) || running.contains(&node.to_string()));

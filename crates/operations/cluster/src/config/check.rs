@@ -98,7 +98,7 @@ impl Config {
 }
 
 impl Settings {
-    fn check(&self) -> Result<()> {
+    pub(crate) fn check(&self) -> Result<()> {
         ensure!(self.interval >= SHORTEST_INTERVAL, "`interval` is too short: make it {SHORTEST_INTERVAL:?} or more");
         ensure!(self.interval <= LONGEST_INTERVAL, "`interval` is too long: make it a day or less");
         ensure!(

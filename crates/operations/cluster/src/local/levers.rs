@@ -88,7 +88,8 @@ impl LocalCluster {
 
     /// The first process of `machine` that has `role`.
     pub fn process(&self, machine: &str, role: Role) -> Result<Process> {
-        let process = self.processes_of(machine)?.into_iter().find(|process| process.role == role);
+        let process =
+            self.processes_of(machine)?.into_iter().find(|process| process.role == role && process.job.is_none());
         process.with_context(|| format!("no {role} runs on {machine}"))
     }
 

@@ -171,6 +171,11 @@ fn converge(site: &Rc<Site>, folder: &Rc<Folder>, running: &mut BTreeMap<String,
         };
         running.insert(node.name(), before.remove(&node.name()).unwrap_or_else(start));
     }
+    for process in site.added_processes() {
+        let (key, site, folder) = (process.key(), site.clone(), folder.clone());
+        let start = || site.host.clone().spawn(async move { process.keep_running(&site, &folder).await });
+        running.insert(key.clone(), before.remove(&key).unwrap_or_else(start));
+    }
     before.keys().for_each(|name| tracing::info!("stopping {name}, which the plan no longer has"));
 }
 

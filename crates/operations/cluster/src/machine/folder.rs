@@ -56,12 +56,18 @@ impl Folder {
 
     /// The folder in which `node` works. It is made if it is missing.
     pub fn home_of(&self, node: Node) -> Result<PathBuf> {
-        let home = self.present_path().join(node.name());
-        private::make_folder(&home).with_context(|| format!("cannot create {}", home.display()))?;
+        let home = self.home_named(&node.name())?;
         crate::sync_parent(&home)?;
         if node.role == Role::Store {
             self.owner.claim_store(&home)?;
         }
+        Ok(home)
+    }
+
+    /// The same for a process that keeps nothing there.
+    pub fn home_named(&self, name: &str) -> Result<PathBuf> {
+        let home = self.present_path().join(name);
+        private::make_folder(&home).with_context(|| format!("cannot create {}", home.display()))?;
         Ok(home)
     }
 }

@@ -2,6 +2,7 @@
 //!
 //! Each process works in a sub-folder of its own, and writes its messages to `logs/NAME.log`.
 
+mod added_jobs;
 mod bucket_watch;
 mod converge;
 mod disk;
@@ -262,9 +263,10 @@ fn launch(config: &Config, machine: &Machine, node: Node) -> weir::Launch {
 
 async fn trim_logs(folder: &Folder, site: &Site) {
     loop {
-        for node in site.machine().nodes().chain([Role::Machine.into()]) {
-            if let Err(error) = folder::trim_log(&folder.present_path(), &node.name()) {
-                tracing::warn!("cannot set aside the log of {}: {error}", node.name());
+        let added = site.added_processes().into_iter().map(|process| process.name);
+        for name in site.machine().nodes().chain([Role::Machine.into()]).map(Node::name).chain(added) {
+            if let Err(error) = folder::trim_log(&folder.present_path(), &name) {
+                tracing::warn!("cannot set aside the log of {name}: {error}");
             }
         }
         tokio::time::sleep(LOG_CHECK_INTERVAL).await;

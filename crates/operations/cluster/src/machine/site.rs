@@ -230,7 +230,7 @@ impl Site {
             return Some("this machine is about to stop");
         }
         let processes = self.processes();
-        let is_running = |role: &Role| processes.iter().any(|process| process.role == *role && !process.paused);
+        let is_running = |role: &Role| processes.iter().any(|it| it.role == *role && it.job.is_none() && !it.paused);
         if !self.machine().roles.iter().all(is_running) {
             return Some("one of this machine's processes is not running");
         }
@@ -243,7 +243,8 @@ impl Site {
         let machine = self.machine();
         let family_in = |table: ProcessTable| table.family(std::process::id(), &machine, &self.dir());
         let known = family_in(ProcessTable::of(&self.pids.borrow()));
-        let family = if known.len() > machine.nodes().count() { known } else { family_in(ProcessTable::read()) };
+        let expected = machine.nodes().count() + self.added_processes().len();
+        let family = if known.len() > expected { known } else { family_in(ProcessTable::read()) };
         self.pids.replace(family.iter().map(|process| process.pid).collect());
         family
     }

@@ -4,6 +4,7 @@ use std::ffi::OsString;
 use std::fs::File;
 use std::io::{self, Write};
 use std::os::fd::AsRawFd;
+use std::path::Path;
 use std::process::{ExitStatus, Stdio};
 use std::rc::Rc;
 use std::time::{Duration, Instant};
@@ -11,7 +12,7 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, Result};
 use rustix::fs::{MemfdFlags, memfd_create};
 use rustix::process::{Signal, getpid, getppid, set_parent_process_death_signal};
-use tokio::process::Command;
+use tokio::process::{Child, Command};
 use weir::Launch;
 use weir::program::OWN_IMAGE;
 use weir_allocator::HEAP_TUNING;
@@ -58,7 +59,7 @@ impl Program {
                     command.arg0("weir").env(Config::VARIABLE, place);
                     self.run_once(folder, command).await
                 };
-                self.repeat(run).await
+                repeat(&self.node.name(), run).await
             }
             Code::Job(site, launch) => loop {
                 let release = site.programs.release();
@@ -72,7 +73,7 @@ impl Program {
                     if release.program.is_none() {
                         match site.offer_first_program().await {}
                     }
-                    self.repeat(run).await
+                    repeat(&self.node.name(), run).await
                 };
                 tokio::select! {
                     biased;
@@ -83,41 +84,49 @@ impl Program {
         }
     }
 
-    async fn repeat(&self, run: impl AsyncFn() -> Result<ExitStatus>) {
-        let name = self.node.name();
-        let mut delay = Duration::ZERO;
-        loop {
-            let started = Instant::now();
-            let outcome = run().await;
-            if started.elapsed() >= HEALTHY_LIFE {
-                delay = Duration::ZERO;
-            }
-            match outcome {
-                Ok(status) => tracing::warn!("{name} ended ({status}), see logs/{name}.log; restarting in {delay:?}"),
-                Err(error) => tracing::error!("cannot start {name}: {error:#}"),
-            }
-            tokio::time::sleep(delay).await;
-            delay = (delay * 2).clamp(FIRST_DELAY, LONGEST_DELAY);
-        }
-    }
-
     async fn run_once(&self, folder: &Folder, mut command: Command) -> Result<ExitStatus> {
-        let name = self.node.name();
-        let home = folder.home_of(self.node)?;
-        let log = open_log(&folder.present_path(), &name)?;
-
-        command.args(&self.arguments).current_dir(home).env(NODE_VARIABLE, &name).kill_on_drop(true);
-        command.env(Redirections::VARIABLE, &self.redirections);
-        if std::env::var_os(HEAP_TUNING.0).is_none() {
-            command.env(HEAP_TUNING.0, HEAP_TUNING.1);
-        }
-        command.stdout(log.try_clone()?).stderr(log);
-        // The lock is an empty file. Holding it open keeps the folder locked until this child, too, is gone.
-        command.stdin(Stdio::from(folder.lock.try_clone()?));
-        die_with_this_thread(&mut command);
-        let path = command.as_std().get_program().to_owned();
-        Ok(command.spawn().with_context(|| format!("cannot run {}", path.display()))?.wait().await?)
+        command.args(&self.arguments);
+        Ok(spawn(command, &self.node.name(), folder, &folder.home_of(self.node)?, &self.redirections)?.wait().await?)
     }
+}
+
+/// Runs the process `name` again whenever it ends, and less often while it keeps ending at once.
+pub(super) async fn repeat(name: &str, run: impl AsyncFn() -> Result<ExitStatus>) {
+    let mut delay = Duration::ZERO;
+    loop {
+        let started = Instant::now();
+        let outcome = run().await;
+        if started.elapsed() >= HEALTHY_LIFE {
+            delay = Duration::ZERO;
+        }
+        match outcome {
+            Ok(status) => tracing::warn!("{name} ended ({status}), see logs/{name}.log; restarting in {delay:?}"),
+            Err(error) => tracing::error!("cannot start {name}: {error:#}"),
+        }
+        tokio::time::sleep(delay).await;
+        delay = (delay * 2).clamp(FIRST_DELAY, LONGEST_DELAY);
+    }
+}
+
+/// Starts the process `name` in `home`. Dropping the result kills it.
+pub(super) fn spawn(
+    mut command: Command,
+    name: &str,
+    folder: &Folder,
+    home: &Path,
+    redirections: &str,
+) -> Result<Child> {
+    let log = open_log(&folder.present_path(), name)?;
+    command.current_dir(home).env(NODE_VARIABLE, name).env(Redirections::VARIABLE, redirections).kill_on_drop(true);
+    if std::env::var_os(HEAP_TUNING.0).is_none() {
+        command.env(HEAP_TUNING.0, HEAP_TUNING.1);
+    }
+    command.stdout(log.try_clone()?).stderr(log);
+    // The lock is an empty file. Holding it open keeps the folder locked until this child, too, is gone.
+    command.stdin(Stdio::from(folder.lock.try_clone()?));
+    die_with_this_thread(&mut command);
+    let path = command.as_std().get_program().to_owned();
+    command.spawn().with_context(|| format!("cannot run {}", path.display()))
 }
 
 /// Has Linux kill the child when the calling thread ends, however it ends.

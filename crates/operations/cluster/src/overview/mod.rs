@@ -11,13 +11,14 @@ use weir_engine::report::{JobReport, RecoveryReport};
 
 pub(crate) use self::diagnosis::show as show_duration;
 pub use self::diagnosis::{Diagnosis, Level};
+use crate::added_jobs::JobStatus;
 use crate::machine::DiskReading;
 use crate::{Config, Machine, Outlook, Role, Status};
 
 /// Enough for a chart of the last ten minutes, at the default interval.
 const SHOWN_CHECKPOINTS: usize = 60;
 /// Output lags input by at most this many intervals, unless something has failed.
-const PROMISED_INTERVALS: u32 = 2;
+pub(crate) const PROMISED_INTERVALS: u32 = 2;
 /// Two clocks that both agree with the voters' may differ by this much.
 const CLOCKS_TOLERANCE_MS: i64 = 2000;
 
@@ -68,6 +69,8 @@ pub struct Overview {
     pub recoveries: VecDeque<RecoveryReport>,
     /// With only its latest checkpoints, and no recoveries. Unknown while no coordinator leads.
     pub job: Option<JobReport>,
+    /// See [`Status::jobs`].
+    pub jobs: Vec<JobStatus>,
 }
 
 /// One machine.
@@ -127,6 +130,7 @@ impl Overview {
             machines: config.machines.iter().map(|it| MachineOverview::new(it, status)).collect(),
             recoveries: recoveries.unwrap_or_else(|| status.diary.recoveries.clone()),
             job,
+            jobs: status.jobs.clone(),
         };
         overview.health = Diagnosis::of(&overview);
         overview
@@ -141,7 +145,10 @@ impl MachineOverview {
             console: machine.address(Role::Machine).to_string(),
             roles: machine.roles.clone(),
             workers: machine.workers,
-            leads: own().filter(|process| process.leader).map(|process| process.role).collect(),
+            leads: own()
+                .filter(|process| process.leader && process.job.is_none())
+                .map(|process| process.role)
+                .collect(),
             is_up: own().next().is_some_and(|process| !process.paused),
             problems: status.problems_of(&machine.name),
             verdict: status.suspects.get(&machine.name).copied(),

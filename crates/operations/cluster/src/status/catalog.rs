@@ -8,6 +8,7 @@ use weir_catalog::extents::{Census, Health, InputRoom, ReadRoom};
 use weir_catalog::health::{ListSuspects, Suspect};
 use weir_catalog::incarnations::{ListSystems, SYSTEM_TIMEOUT, Standing, System};
 use weir_catalog::job::{Diary, ImportProgress, ImportState, JobRelease, ReadDiary, Release};
+use weir_catalog::jobs::{ListJobs, ListedJob};
 use weir_catalog::ledger::Head;
 use weir_catalog::log::{Duplicates, Layout, ListDuplicates, ListRefusals, Refusals, Survey};
 use weir_catalog::plan::{Plan, ReadPlan};
@@ -37,6 +38,7 @@ pub(super) struct Catalog {
     pub(super) closure: Option<Closure>,
     pub(super) backup_ms: Option<i64>,
     pub(super) systems: BTreeMap<System, Standing>,
+    pub(super) jobs: Vec<ListedJob>,
 }
 
 impl Catalog {
@@ -107,6 +109,7 @@ pub(super) async fn read_catalog(voters: &Voters) -> Result<Catalog, Rewound> {
         false => Default::default(),
     };
     Ok(Catalog {
+        jobs: if plan.jobs.is_empty() { Vec::new() } else { voters.query(ListJobs).await? },
         systems,
         sessions: sessions?,
         stores: stores?,

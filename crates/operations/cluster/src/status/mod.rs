@@ -3,6 +3,7 @@
 mod catalog;
 mod files;
 mod input;
+pub(crate) mod jobs;
 mod outlook;
 mod problems;
 mod show;
@@ -101,6 +102,8 @@ pub struct Status {
     pub processes: Vec<Process>,
     /// The job, as its coordinator sees it.
     pub job: Option<JobReport>,
+    /// The jobs that were added to that one. Empty without a quorum.
+    pub jobs: Vec<jobs::JobStatus>,
     /// What is amiss on each machine with a process that is not doing its work.
     #[serde(skip)]
     pub(crate) ailments: BTreeMap<String, Vec<String>>,
@@ -137,7 +140,7 @@ impl Status {
 
     /// The process that leads `role`, which is `meta` or `coordinator`. For `log`, the first that leads a partition.
     pub fn leader(&self, role: Role) -> Option<&Process> {
-        self.processes.iter().find(|process| process.role == role && process.leader)
+        self.processes.iter().find(|process| process.role == role && process.leader && process.job.is_none())
     }
 
     pub(crate) fn with_processes(config: &Config, known: Vec<Process>) -> Status {
@@ -297,12 +300,18 @@ impl Status {
         status.outlook = Outlook::new(catalog.as_ref().and_then(|catalog| catalog.room), status.job.as_ref());
         status.problems.extend(status.outlook.problems());
         status.at_ms = clock.now_ms(host);
+        let listed = catalog.map(|catalog| catalog.jobs).unwrap_or_default();
+        status.jobs = jobs::JobStatus::gather(host, config, listed, status.at_ms).await;
+        for process in status.processes.iter_mut().filter(|process| process.role == Role::Coordinator) {
+            let job = status.jobs.iter().find(|job| process.job.as_ref() == Some(&job.name));
+            process.leader |= job.is_some_and(|job| job.leader.as_ref() == Some(&process.machine));
+        }
         status.health = Overview::new(config, &status, status.at_ms).health;
         status
     }
 
     fn mark_leader(&mut self, role: Role, leader: Option<&Machine>) {
-        for process in self.processes.iter_mut().filter(|process| process.role == role) {
+        for process in self.processes.iter_mut().filter(|process| process.role == role && process.job.is_none()) {
             process.leader |= leader.is_some_and(|machine| machine.name == process.machine);
         }
     }

@@ -15,6 +15,9 @@ impl fmt::Display for Status {
     fn fmt(&self, out: &mut fmt::Formatter) -> fmt::Result {
         writeln!(out, "{}", self.health.sentence)?;
         self.health.advice.iter().try_for_each(|advice| writeln!(out, "{advice}"))?;
+        self.jobs
+            .iter()
+            .try_for_each(|job| writeln!(out, "Job {}, at epoch {}: {}", job.name, job.epoch, job.sentence))?;
         if !self.processes.is_empty() {
             writeln!(out, "\n{:<10} {:<12} {:>8}  {:<7} FOLDER", "MACHINE", "ROLE", "PID", "")?;
         }

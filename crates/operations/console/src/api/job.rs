@@ -11,6 +11,7 @@ use weir_cluster::idle::{self, Idle};
 use weir_cluster::job::{self, Found, KEEP_PATH, LogGap, Lookup, Program, Release, Savepoint, Upgrade, Upgraded};
 use weir_cluster::machine::{PIECE_PATH, Piece};
 
+use crate::ForJob;
 use crate::guard::{Turn, User};
 use crate::{Body, Bridge, Failure, Intended, Reply, Routes};
 
@@ -36,36 +37,43 @@ pub(super) struct Named {
     pub name: String,
 }
 
-async fn release(State(bridge): State<Bridge>) -> Reply<Release> {
-    Ok(Json(bridge.ask(async |site| job::release(&site).await).await??))
+async fn release(State(bridge): State<Bridge>, ForJob(id): ForJob) -> Reply<Release> {
+    Ok(Json(bridge.ask(async move |site| job::release(site.job(id)).await).await??))
 }
 
 async fn upgrade(
     State(bridge): State<Bridge>,
+    ForJob(id): ForJob,
     Intended(intent): Intended,
     Body(upgrade): Body<Upgrade>,
 ) -> Reply<Upgraded> {
-    Ok(Json(bridge.ask(async move |site| job::upgrade(&site, intent, upgrade).await).await??))
+    Ok(Json(bridge.ask(async move |site| job::upgrade(site.job(id), intent, upgrade).await).await??))
 }
 
-async fn await_switch(State(bridge): State<Bridge>, Body(digest): Body<String>) -> Reply<Option<Epoch>> {
-    Ok(Json(bridge.ask(async move |site| job::await_switch(&site, &digest).await).await??))
+async fn await_switch(
+    State(bridge): State<Bridge>,
+    ForJob(id): ForJob,
+    Body(digest): Body<String>,
+) -> Reply<Option<Epoch>> {
+    Ok(Json(bridge.ask(async move |site| job::await_switch(site.job(id), &digest).await).await??))
 }
 
 async fn cancel_upgrade(
     State(bridge): State<Bridge>,
+    ForJob(id): ForJob,
     Intended(intent): Intended,
     Body(()): Body<()>,
 ) -> Reply<Option<Epoch>> {
-    Ok(Json(bridge.ask(async move |site| job::cancel_upgrade(&site, intent).await).await??))
+    Ok(Json(bridge.ask(async move |site| job::cancel_upgrade(site.job(id), intent).await).await??))
 }
 
 async fn skip_lost(
     State(bridge): State<Bridge>,
+    ForJob(id): ForJob,
     Intended(intent): Intended,
     Body(sources): Body<Vec<String>>,
 ) -> Reply<Vec<LogGap>> {
-    Ok(Json(bridge.ask(async move |site| job::skip_lost(&site, intent, &sources).await).await??))
+    Ok(Json(bridge.ask(async move |site| job::skip_lost(site.job(id), intent, &sources).await).await??))
 }
 
 async fn keep_program(State(bridge): State<Bridge>, Body(program): Body<Program>) -> Reply<Option<String>> {
@@ -76,8 +84,8 @@ async fn give_piece(State(bridge): State<Bridge>, Body(piece): Body<Piece>) -> R
     Ok(bridge.ask(async move |site| site.give_piece(piece).await).await??)
 }
 
-async fn savepoints(State(bridge): State<Bridge>) -> Reply<BTreeMap<String, Option<Savepoint>>> {
-    Ok(Json(bridge.ask(async |site| job::savepoints(&site).await).await??))
+async fn savepoints(State(bridge): State<Bridge>, ForJob(id): ForJob) -> Reply<BTreeMap<String, Option<Savepoint>>> {
+    Ok(Json(bridge.ask(async move |site| job::savepoints(site.job(id)).await).await??))
 }
 
 #[derive(Deserialize)]
@@ -89,27 +97,30 @@ struct Taking {
 
 async fn take_savepoint(
     State(bridge): State<Bridge>,
+    ForJob(id): ForJob,
     Intended(intent): Intended,
     Body(Taking { name, latest }): Body<Taking>,
 ) -> Reply<Savepoint> {
-    Ok(Json(bridge.ask(async move |site| job::take_savepoint(&site, intent, &name, latest).await).await??))
+    Ok(Json(bridge.ask(async move |site| job::take_savepoint(site.job(id), intent, &name, latest).await).await??))
 }
 
 async fn delete_savepoint(
     State(bridge): State<Bridge>,
+    ForJob(id): ForJob,
     Intended(intent): Intended,
     Body(Named { name }): Body<Named>,
 ) -> Reply<()> {
-    bridge.ask(async move |site| job::delete_savepoint(&site, intent, &name).await).await??;
+    bridge.ask(async move |site| job::delete_savepoint(site.job(id), intent, &name).await).await??;
     Ok(Json(()))
 }
 
 async fn mark_idle(
     State(bridge): State<Bridge>,
+    ForJob(id): ForJob,
     Intended(intent): Intended,
     Body(request): Body<Idle>,
 ) -> Reply<BTreeSet<u32>> {
-    Ok(Json(bridge.ask(async move |site| idle::mark(&site, intent, request).await).await??))
+    Ok(Json(bridge.ask(async move |site| idle::mark(site.job(id), intent, request).await).await??))
 }
 
 async fn take_over(State(bridge): State<Bridge>, Intended(intent): Intended, Body(()): Body<()>) -> Reply<()> {
@@ -118,11 +129,12 @@ async fn take_over(State(bridge): State<Bridge>, Intended(intent): Intended, Bod
 
 async fn look_up(
     State(bridge): State<Bridge>,
+    ForJob(id): ForJob,
     Extension(user): Extension<User>,
     Body(lookup): Body<Lookup>,
 ) -> Reply<Found> {
     let turn = Turn::take(user)?;
     // The work goes on if its caller hangs up, so the turn goes with it.
-    let found = bridge.ask(async move |site| (job::look_up(&site, lookup).await, turn).0);
+    let found = bridge.ask(async move |site| (job::look_up(site.job(id), lookup).await, turn).0);
     Ok(Json(found.await??))
 }

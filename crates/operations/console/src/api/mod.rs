@@ -3,6 +3,7 @@
 mod epochs;
 mod health;
 mod job;
+mod jobs;
 mod metrics;
 mod overview;
 mod pages;
@@ -18,6 +19,7 @@ const AREAS: &[fn(Routes) -> Routes] = &[
     epochs::routes,
     health::routes,
     job::routes,
+    jobs::routes,
     metrics::routes,
     overview::routes,
     pages::routes,

@@ -60,7 +60,7 @@ mod tests {
     /// The owner of each cell, as a letter for its machine, if the plan has one worker on each of the `planned`.
     fn deal(claims: &mut Claims, planned: &str, present: &str) -> String {
         let member = |name: char| {
-            let node = NodeId { machine: name.into(), role: Role::Worker, index: 0 };
+            let node = NodeId { machine: name.into(), role: Role::Worker, index: 0, job: Default::default() };
             Member { session: SessionId(name.into()), node, zone: String::new(), address: "worker:1".parse().unwrap() }
         };
         let members = Vec::from_iter(present.chars().map(member));

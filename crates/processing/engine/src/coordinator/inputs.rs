@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use anyhow::Context;
 use weir_catalog::incarnations::LogGap;
-use weir_catalog::job::{ExcusedSources, Generation, JobRelease, NoteLost};
+use weir_catalog::job::{ExcusedSources, Generation, JobRelease, NoteLost, ReleaseId};
 use weir_catalog::log::{DeclareInputs, Survey};
 use weir_meta::Meta;
 use weir_runtime::Host;
@@ -47,15 +47,10 @@ pub(super) struct Inputs {
 
 impl Inputs {
     pub fn new(Environment { host, meta, settings, .. }: &Environment, job: &Outline) -> Inputs {
-        let topics = job.sources.iter().flat_map(|(name, source)| {
-            held_topics(name, &**source).map(|topic| (topic, job.tolerated.get(name).cloned().unwrap_or_default()))
-        });
-        let lasting = job.lasting.iter().filter_map(|name| job.sources.get(name)?.held_topic()).collect();
         Inputs {
             host: host.clone(),
             meta: meta.clone(),
-            declaration: Some(DeclareInputs { release: settings.program.release, topics: topics.collect(), lasting })
-                .into(),
+            declaration: Some(job.declaration(settings.program.release)).into(),
             holdups: RefCell::default(),
             needs_order: job.needs_order,
             sources: job.sources.clone(),
@@ -73,7 +68,7 @@ impl Inputs {
         if self.needs_order {
             self.meta.execute(weir_catalog::log::KeepOrder).await;
         }
-        let guarded = own.keeping_guards_of(&self.meta.query(Survey).await.0.rules);
+        let guarded = own.keeping_guards_of(self.meta.job(), &self.meta.query(Survey).await.0.rules);
         let is_final = guarded.topics == own.topics;
         self.meta.execute(guarded).await;
         self.declaration.borrow_mut().take_if(|_| is_final);
@@ -217,5 +212,16 @@ impl Inputs {
             }
         }
         have_heard
+    }
+}
+
+impl Outline {
+    /// What the job, as this `release`, needs of the log's topics.
+    pub(crate) fn declaration(&self, release: ReleaseId) -> DeclareInputs {
+        let topics = self.sources.iter().flat_map(|(name, source)| {
+            held_topics(name, &**source).map(|topic| (topic, self.tolerated.get(name).cloned().unwrap_or_default()))
+        });
+        let lasting = self.lasting.iter().filter_map(|name| self.sources.get(name)?.held_topic()).collect();
+        DeclareInputs { release, topics: topics.collect(), lasting }
     }
 }

@@ -67,7 +67,9 @@ pub async fn coordinate(environment: Environment, job: Job) -> anyhow::Result<In
         || job.outline(&environment).map_err(|failure| anyhow::anyhow!("{}{failure}", crate::report::REFUSED));
     let lay_out = || anyhow::Ok(Rc::new(Committer::new(&environment, outline()?)));
     let committer = Rc::new(RefCell::new(lay_out()?));
-    let _speaking = host.spawn(outside::speak_for_systems(environment.clone(), committer.borrow().clone()));
+    // The first job looks after the bucket for all.
+    let speak = || host.spawn(outside::speak_for_systems(environment.clone(), committer.borrow().clone()));
+    let _speaking = meta.job().is_first().then(speak);
     let address = meta.identity().address.as_ref().expect("a coordinator has an address");
     let leading = Leading::default();
     let inspections = rpc::serve::<Inspection, _, _>(host, meta.realm(), address, || {
@@ -384,7 +386,9 @@ impl Shell<'_> {
             self.release(generation, offsets);
         }
         if let Event::Recovered(_, checkpoint) = &event {
-            if let (None, Some(bucket)) = (&self.sweeping, &self.environment.bucket) {
+            if let (None, Some(bucket)) = (&self.sweeping, &self.environment.bucket)
+                && self.environment.meta.job().is_first()
+            {
                 self.sweeping = Some(self.environment.host.spawn(sweep(self.environment.clone(), bucket.clone())));
             }
             let (committer, known) = (self.committer.clone(), checkpoint.offsets.clone());

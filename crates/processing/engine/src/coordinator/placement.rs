@@ -69,7 +69,8 @@ mod tests {
     fn workers(count: usize) -> Vec<Member> {
         Vec::from_iter((0..count).map(|place| {
             let zone = ZONES[place * ZONES.len() / count].to_owned();
-            let node = NodeId { machine: zone.clone(), role: Role::Worker, index: place as u32 };
+            let node =
+                NodeId { machine: zone.clone(), role: Role::Worker, index: place as u32, job: Default::default() };
             Member { session: SessionId(place as u64), node, zone, address: "worker:1".parse().unwrap() }
         }))
     }

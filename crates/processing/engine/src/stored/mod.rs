@@ -15,13 +15,14 @@ use serde::{Deserialize, Serialize};
 use weir_catalog::backups::{Closure, ReadClosure};
 use weir_catalog::extents::ExtentId;
 use weir_catalog::job::{Checkpoint, Epoch, Generation, LatestCheckpoint, ListSavepoints, Refusal};
+use weir_catalog::log::DeclareInputs;
 use weir_runtime::version::ClusterVersion;
 use weir_state::{AddedFields, StateError, StateFailure};
 
 pub use self::export::{Export, Origin};
 pub use self::lookup::{Found, FoundEntry, FoundState, Lookup, look_up};
 pub use self::requests::{
-    change_settings, keep_latest_checkpoint, settings, skip_lost, take_savepoint, upgrade, upgrade_on,
+    change_settings, job_settings, keep_latest_checkpoint, settings, skip_lost, take_savepoint, upgrade, upgrade_on,
 };
 pub use self::systems::{Systems, check_stand_in, check_systems};
 use crate::checkpoint::Manifest;
@@ -52,6 +53,9 @@ pub struct Fit {
     /// That checkpoint's epoch. A program of an earlier release does not say.
     #[serde(default)]
     pub epoch: Option<Epoch>,
+    /// For an added job: what it needs of the log's topics.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub inputs: Option<DeclareInputs>,
 }
 
 /// Fails unless `job` can carry on from the latest checkpoint, losing nothing but what it `drops`.
@@ -94,7 +98,8 @@ pub async fn check_fit(environment: &Environment, job: &Job, drops: &BTreeSet<St
         let unfit = || format!("Nothing was changed, since this program could not write to the sink `{name}`");
         systems::check_sink(&mut manifest, name, &**sink).await.with_context(unfit)?;
     }
-    Ok(Fit { sinks: program.layout.sinks, added_topics, ..fit })
+    let inputs = (!environment.meta.job().is_first()).then(|| outline.declaration(Default::default()));
+    Ok(Fit { sinks: program.layout.sinks, added_topics, inputs, ..fit })
 }
 
 pub(crate) fn misfit(epoch: Epoch) -> String {

@@ -7,6 +7,8 @@ use weir_catalog::job::{
     Course, Epoch, Generation, JobState, KeepLatestCheckpoint, LatestCheckpoint, ListSavepoints, Program,
     ReadLostRecords, Refusal, ReleaseId, Savepoint, SkipLost, TakeSavepoint, Upgrade,
 };
+use weir_catalog::jobs::JobSettings;
+use weir_catalog::plan::ReadPlan;
 use weir_catalog::settings::{self, ChangeSettings, ReadSettings, Settings};
 use weir_meta::Meta;
 use weir_runtime::version::ClusterVersion;
@@ -30,9 +32,9 @@ pub async fn upgrade_on(
     check: impl AsyncFn() -> Result<Fit>,
 ) -> Result<(ReleaseId, Changes)> {
     for _ in 0..ATTEMPTS {
-        let Fit { generation, changes, sinks, added_topics, epoch: checked } = check().await?;
+        let Fit { generation, changes, sinks, added_topics, epoch: checked, inputs } = check().await?;
         let (program, course) = (program.clone(), course.cloned().map(Box::new));
-        match meta.execute(Upgrade { program, fits: generation, sinks, added_topics, checked, course }).await {
+        match meta.execute(Upgrade { program, fits: generation, sinks, added_topics, checked, course, inputs }).await {
             Err(Refusal::CheckedAnother) => {}
             outcome => return Ok((outcome?, changes)),
         }
@@ -61,6 +63,14 @@ pub async fn settings(meta: &Meta) -> Settings {
             None => settings = meta.watch(ReadSettings, &None).await,
         }
     }
+}
+
+/// The settings that an added job has of its own, if `meta` is for one.
+pub async fn job_settings(meta: &Meta) -> Option<JobSettings> {
+    if meta.job().is_first() {
+        return None;
+    }
+    meta.query(ReadPlan).await.jobs.remove(&meta.job()).map(|job| job.settings)
 }
 
 /// Replaces the settings with what `edit` makes of them, and gives the old ones and the new.

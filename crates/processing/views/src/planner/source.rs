@@ -14,7 +14,7 @@ use sqlparser::tokenizer::Token;
 use weir_dialect::{Argument, Bound, Declared, Interval, Result, SqlError, SqlState, StoredType, Type, TypeName};
 
 use super::clauses::{Clauses, unreadable_watermark};
-use super::starts::{TIME_UNITS, allows_compaction, start_of};
+use super::starts::{TIME_UNITS, allows, start_of};
 use super::statements::Statement;
 use super::{Planner, folded};
 use crate::decoder::{METADATA, Metadata};
@@ -23,8 +23,8 @@ use crate::plan::{Dedup, RelationKind, Sink, Source, SourceColumn, Watermark};
 
 /// As in PostgreSQL.
 const MOST_COLUMNS: usize = 1600;
-const OPTIONS: [&str; 8] =
-    ["topic", "timestamps", "idle_after", "dedup_by", "dedup_for", "start_at", "start_offsets", "compacted"];
+const OPTIONS: [&str; 9] =
+    ["topic", "timestamps", "idle_after", "dedup_by", "dedup_for", "start_at", "start_offsets", "compacted", "repeats"];
 const FORM_OF_SOURCE: &str = "cannot read this source. Write CREATE SOURCE name (column TYPE, …) WITH (topic = 'NAME')";
 
 impl Planner<'_> {
@@ -45,7 +45,8 @@ impl Planner<'_> {
         let (mut options, key) = (options_of(table)?, key_of(table, &names)?);
         key.iter().for_each(|&column| columns[column].not_null = true);
         let topic = self.new_topic(options.remove("topic").ok_or_else(|| invalid(FORM_OF_SOURCE))?, true)?;
-        let (start, allows_compaction) = (start_of(&options)?, allows_compaction(&options)?);
+        let (start, allows_compaction) = (start_of(&options)?, allows(&options, "compacted")?);
+        self.graph.plan.repeating_topics.extend(allows(&options, "repeats")?.then(|| topic.clone()));
         let time_unit = options.get("timestamps").map(|name| time_unit_of(name)).transpose()?;
         let watermark = self.watermark(clauses, options.get("idle_after"), &mut columns)?;
         if watermark.is_some() && !key.is_empty() {

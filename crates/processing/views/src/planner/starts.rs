@@ -39,11 +39,11 @@ fn offsets_of(list: &str) -> Option<BTreeMap<u32, i64>> {
     Some(offsets)
 }
 
-pub(super) fn allows_compaction(options: &BTreeMap<String, String>) -> Result<bool> {
-    match options.get("compacted").map(String::as_str) {
+pub(super) fn allows(options: &BTreeMap<String, String>, option: &str) -> Result<bool> {
+    match options.get(option).map(String::as_str) {
         None => Ok(false),
         Some("allow") => Ok(true),
-        Some(_) => Err(SqlState::NOT_SUPPORTED.error("\"compacted\" can only be 'allow'")),
+        Some(_) => Err(SqlState::NOT_SUPPORTED.error(format!("\"{option}\" can only be 'allow'"))),
     }
 }
 

@@ -17,7 +17,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
-use weir_catalog::ledger::{Abandon, Claims, EPOCH_OFFSETS, EPOCHS, Refusal};
+use weir_catalog::jobs::JobId;
+use weir_catalog::ledger::{Abandon, Claims, EPOCH_OFFSETS, EPOCHS, Refusal, RunId};
 use weir_catalog::settings::{LedgerFiles, ReadSettings};
 use weir_meta::Meta;
 use weir_runtime::Host;
@@ -57,36 +58,52 @@ impl Default for Settings {
 ///
 /// It keeps `reader` up to date, so queries that share it need not wait for a first view, nor for new files in the bucket.
 pub async fn maintain(reader: Reader, settings: Settings) {
-    futures::join!(keep_merging(&reader, settings), readback::keep_reading_back(&reader), reader.keep_warm());
+    futures::join!(
+        keep_merging(&reader, &settings),
+        keep_merging_added_jobs(&reader, &settings),
+        readback::keep_reading_back(&reader),
+        reader.keep_warm()
+    );
 }
 
-async fn keep_merging(reader: &Reader, settings: Settings) {
-    let (host, meta, store) = reader.handles();
-    let maintainer = Rc::new(Maintainer { host, meta, store, settings, appenders: RefCell::default() });
-    let slots = Arc::new(Semaphore::new(MOST_AT_ONCE));
-    // The merges that it has left to nearer nodes at its last look, and at the one before. It waits no longer than that.
-    let mut left = [BTreeSet::new(), BTreeSet::new()];
+async fn keep_merging(reader: &Reader, settings: &Settings) {
+    let (host, meta, _) = reader.handles();
+    let (maintainer, slots) = (Maintainer::new(reader, meta, settings), Arc::new(Semaphore::new(MOST_AT_ONCE)));
     loop {
-        // Random, so that the nodes take turns.
-        let share = 0.5 + (maintainer.host.random() % 1024) as f64 / 1024.0;
-        maintainer.host.sleep(maintainer.settings.period.mul_f64(share)).await;
-        let snapshot = reader.snapshot().await.for_background();
-        let [last, earlier] = std::mem::take(&mut left);
-        if due(snapshot.view(), &[]).is_empty() {
-            continue;
-        }
-        for work in due(snapshot.view(), &maintainer.meta.query(Claims).await) {
-            let key = (work.claim.table.clone(), work.inputs.first().map(|run| run.id));
-            if !earlier.contains(&key) && locality::is_nearer_to_others(&maintainer.meta, &work).await {
-                left[0].insert(key);
-            } else if let Ok(slot) = Arc::clone(&slots).try_acquire_owned() {
-                maintainer.host.spawn(Rc::clone(&maintainer).perform(snapshot.clone(), work, slot)).detach();
-            }
-        }
-        left[1] = last;
+        pause(&host, settings).await;
+        maintainer.look_for_work(reader.snapshot().await, &slots).await;
     }
 }
 
+/// The added jobs take turns at one merge, so that none of the first job's waits for them.
+async fn keep_merging_added_jobs(reader: &Reader, settings: &Settings) {
+    let (host, slot) = (reader.handles().0, Arc::new(Semaphore::new(1)));
+    let mut maintainers = BTreeMap::<JobId, Rc<Maintainer>>::new();
+    loop {
+        // The other loop keeps the reader up to date.
+        while maintainers.is_empty() && !reader.knows_added_jobs() {
+            host.sleep(settings.period).await;
+        }
+        pause(&host, settings).await;
+        let first = reader.snapshot().await;
+        let mut schemas = first.schemas().to_vec();
+        maintainers.retain(|id, _| schemas.iter().any(|schema| schema.id == *id));
+        schemas.sort_by_cached_key(|_| host.random());
+        for schema in schemas {
+            let Ok(Some(snapshot)) = first.of_job(&schema).await else { continue };
+            let new = || Maintainer::new(reader, snapshot.meta().clone(), settings);
+            let maintainer = maintainers.entry(schema.id).or_insert_with(new);
+            _ = maintainer.meta.while_job_exists(maintainer.look_for_work(snapshot, &slot)).await;
+        }
+    }
+}
+
+/// It is random, so that the nodes take turns.
+async fn pause(host: &Host, settings: &Settings) {
+    host.sleep(settings.period.mul_f64(0.5 + (host.random() % 1024) as f64 / 1024.0)).await;
+}
+
+/// For the tables of one job.
 struct Maintainer {
     host: Host,
     meta: Meta,
@@ -95,9 +112,36 @@ struct Maintainer {
     /// One for each table, so that a small file that stays does not keep an extent of large ones that have gone.
     /// And one more if its files go to the bucket first.
     appenders: RefCell<BTreeMap<(String, bool), Rc<Appender>>>,
+    /// The merges that it has left to nearer nodes at its last look, and at the one before. It waits no longer than that.
+    left: RefCell<[Merges; 2]>,
 }
 
+/// Each by its table and its first input.
+type Merges = BTreeSet<(String, Option<RunId>)>;
+
 impl Maintainer {
+    fn new(reader: &Reader, meta: Meta, settings: &Settings) -> Rc<Maintainer> {
+        let ((host, _, store), (appenders, left)) = (reader.handles(), Default::default());
+        Rc::new(Maintainer { host, meta, store, settings: settings.clone(), appenders, left })
+    }
+
+    async fn look_for_work(self: &Rc<Self>, snapshot: Snapshot, slots: &Arc<Semaphore>) {
+        let (snapshot, [last, earlier], mut left) = (snapshot.for_background(), self.left.take(), Merges::new());
+        if due(snapshot.view(), &[]).is_empty() {
+            return;
+        }
+        for work in due(snapshot.view(), &self.meta.query(Claims).await) {
+            let key = (work.claim.table.clone(), work.inputs.first().map(|run| run.id));
+            if !earlier.contains(&key) && locality::is_nearer_to_others(&self.meta, &work).await {
+                left.insert(key);
+            } else if let Ok(slot) = Arc::clone(slots).try_acquire_owned() {
+                let (meta, performing) = (self.meta.clone(), Rc::clone(self).perform(snapshot.clone(), work, slot));
+                self.host.spawn(async move { _ = meta.while_job_exists(performing).await }).detach();
+            }
+        }
+        self.left.replace([left, last]);
+    }
+
     async fn perform(self: Rc<Self>, snapshot: Snapshot, work: Work, _slot: OwnedSemaphorePermit) {
         if self.meta.execute(work.claim.clone()).await.is_err() {
             return;
@@ -121,7 +165,9 @@ impl Maintainer {
     async fn appender(&self, table: &str) -> Rc<Appender> {
         let uses_bucket = self.uses_bucket(table).await;
         if uses_bucket {
-            self.store.set_object_reader(readback::other_nodes(self.host.clone(), self.meta.clone())).await;
+            self.store
+                .set_object_reader(readback::other_nodes(self.host.clone(), self.meta.of_job(JobId::FIRST)))
+                .await;
         }
         let new = || match self.store.appender(EXTENTS) {
             appender if uses_bucket => Rc::new(appender.bucket_first(Haste::Background).for_ledger()),

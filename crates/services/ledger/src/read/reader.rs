@@ -1,10 +1,12 @@
 //! Getting snapshots, and keeping their files alive.
 
 use std::cell::{Cell, OnceCell, RefCell};
+use std::collections::BTreeMap;
 use std::rc::{Rc, Weak};
 use std::time::Duration;
 
 use tokio::sync::Mutex;
+use weir_catalog::jobs::{JobId, NoSuchJob};
 use weir_catalog::ledger::{Pin, Unpin, Version};
 use weir_meta::Meta;
 use weir_runtime::faults::{planted, reached};
@@ -40,6 +42,8 @@ pub(super) struct Shared {
     /// The views that snapshots may still hold.
     given: RefCell<Vec<Weak<View>>>,
     pin_mover: OnceCell<Task>,
+    /// The readers of added jobs. They pin nothing, since each of their snapshots holds a view of this one.
+    added: RefCell<BTreeMap<JobId, Reader>>,
 }
 
 impl Reader {
@@ -57,7 +61,13 @@ impl Reader {
             incomplete: Mutex::new(Some(View::default())),
             given: RefCell::default(),
             pin_mover: OnceCell::new(),
+            added: RefCell::default(),
         }))
+    }
+
+    /// Whether its latest view has any.
+    pub(crate) fn knows_added_jobs(&self) -> bool {
+        !self.0.latest.borrow().schemas.is_empty()
     }
 
     pub(crate) fn handles(&self) -> (Host, Meta, Store) {
@@ -80,6 +90,17 @@ impl Reader {
 }
 
 impl Shared {
+    /// A view of the added job `id` that is no older than `first`, which is one of this reader's.
+    pub(super) async fn view_of(&self, id: JobId, first: &View) -> Result<(Reader, Rc<View>), NoSuchJob> {
+        if let Some(known) = first.added.borrow().get(&id) {
+            return Ok(known.clone());
+        }
+        let new = || Reader::new(self.host.clone(), self.meta.of_job(id), Store::clone(&self.store));
+        let reader = self.added.borrow_mut().entry(id).or_insert_with(new).clone();
+        let view = reader.0.meta.while_job_exists(reader.0.refresh()).await?;
+        Ok(first.added.borrow_mut().entry(id).or_insert((reader, view)).clone())
+    }
+
     async fn refresh(&self) -> Rc<View> {
         loop {
             if let Some(view) = self.fetch_pages().await {
@@ -121,6 +142,7 @@ impl Shared {
         let mut latest = self.latest.borrow_mut();
         let age = |view: &View| (view.version, view.topics_version);
         if age(&view) > age(&latest) {
+            self.added.borrow_mut().retain(|id, _| view.schemas.iter().any(|schema| schema.id == *id));
             *latest = Rc::new(view);
             let mut given = self.given.borrow_mut();
             given.retain(|view| view.strong_count() > 0);

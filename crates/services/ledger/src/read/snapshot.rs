@@ -9,6 +9,7 @@ use serde::{Deserialize, Serialize};
 use weir_catalog::extents::Span;
 use weir_catalog::incarnations::{EpochGap, LogGap};
 use weir_catalog::job::Epoch;
+use weir_catalog::jobs::Schema;
 use weir_catalog::ledger::{Bounds, EPOCH_OFFSETS, EPOCHS, EpochRecord, File, LOG_GAPS, Run, TableSchema};
 use weir_runtime::Backoff;
 use weir_store::Store;
@@ -38,6 +39,8 @@ pub struct Snapshot {
     view: Rc<View>,
     epoch: Epoch,
     is_chosen: bool,
+    /// If it is of an added job: the snapshot of the first job that keeps its files.
+    _anchor: Option<Rc<Snapshot>>,
 }
 
 /// Which rows and columns to read. Only `ranges` is not exact.
@@ -97,12 +100,18 @@ impl Snapshot {
             epoch: view.head,
             view,
             is_chosen: false,
+            _anchor: None,
         }
     }
 
     /// The same, for work in the background. Its files soon leave the cache, and it gives up on a bucket that fails.
     pub(crate) fn for_background(self) -> Self {
         Self { store: Rc::new(self.store.reading_once()), patience: BACKGROUND_PATIENCE, ..self }
+    }
+
+    /// The handle for its job.
+    pub(crate) fn meta(&self) -> &weir_meta::Meta {
+        &self.reader.0.meta
     }
 
     pub(crate) fn store(&self) -> &Store {
@@ -152,6 +161,23 @@ impl Snapshot {
             self.view.kept.binary_search(&epoch).map_err(|_| ReadError::NoSuchEpoch(epoch))?;
         }
         Ok(Self { epoch, is_chosen: true, ..self.clone() })
+    }
+
+    /// The jobs that had been added to the first when it was taken.
+    pub fn schemas(&self) -> &Arc<[Schema]> {
+        &self.view.schemas
+    }
+
+    /// The tables of one of [those](Snapshot::schemas), as of the epoch that was its newest at that same moment.
+    ///
+    /// That is `None` if the job has been removed since, unless it was asked for before.
+    pub async fn of_job(&self, &Schema { id, head, .. }: &Schema) -> Result<Option<Snapshot>, ReadError> {
+        let Ok((reader, view)) = self.reader.0.view_of(id, &self.view).await else { return Ok(None) };
+        let newest = Snapshot { _anchor: Some(Rc::new(self.clone())), ..Snapshot::at_head(reader, view) };
+        if head != newest.epoch && head > Epoch(0) {
+            newest.as_of(head)?;
+        }
+        Ok(Some(Snapshot { epoch: head, ..newest }))
     }
 
     /// The tables as of the epoch that had this name when this snapshot was taken.

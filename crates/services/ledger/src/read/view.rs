@@ -1,16 +1,19 @@
 //! A reader's copy of one version of the ledger's metadata.
 
-use std::cell::OnceCell;
+use std::cell::{OnceCell, RefCell};
 use std::collections::BTreeMap;
+use std::rc::Rc;
 use std::sync::Arc;
 
 use weir_catalog::incarnations::{Gaps, LogGap};
 use weir_catalog::job::Epoch;
+use weir_catalog::jobs::{JobId, Schema};
 use weir_catalog::ledger::{
     EPOCH_OFFSETS, EPOCHS, EpochRecord, LOG_GAPS, ReadView, Readable, Run, RunSet, TableSchema, TableUpdate, Version,
     ViewUpdate,
 };
 
+use super::Reader;
 use super::Relation;
 use crate::column::{Column, Strings, Values};
 
@@ -32,6 +35,10 @@ pub(crate) struct View {
     /// These can be read as of too.
     pub names: BTreeMap<String, Epoch>,
     pub gaps: Gaps,
+    /// If it is of the first job: the added jobs, each with its latest epoch at this version.
+    pub schemas: Arc<[Schema]>,
+    /// Views of those that snapshots have asked for. None is older than this one, so its pin keeps their files too.
+    pub(super) added: RefCell<BTreeMap<JobId, (Reader, Rc<View>)>>,
     /// The question for its next page, if it lacks some. Such a view is given to no snapshot.
     pub(super) next: Option<ReadView>,
 }
@@ -90,6 +97,8 @@ impl View {
             topics_version: update.topics_version,
             names: update.names,
             gaps: update.gaps,
+            schemas: update.schemas.into(),
+            added: RefCell::default(),
             next: update.next,
         }
     }

@@ -10,8 +10,8 @@ use kafka_protocol::messages::{
     leave_group_response::MemberResponse,
 };
 use weir_catalog::log::{
-    Applicant, CommitOffsets, GroupRefusal, HOLD_PREFIX, JOB_HOLD, Origin, Sender, SubscribeHold, UserId,
-    check_topic_name,
+    Applicant, CommitOffsets, GroupRefusal, HOLD_PREFIX, Origin, Sender, SubscribeHold, UserId, check_topic_name,
+    is_job_hold,
 };
 use weir_kafka::ErrorCode;
 use weir_runtime::{Moment, faults::planted, version::ClusterVersion};
@@ -99,7 +99,7 @@ async fn welcome(
         expel_former_owners(broker, guest, origin, group_id).await?;
     }
     let (is_hold, can_note) =
-        (group_id.starts_with(HOLD_PREFIX) && group_id != JOB_HOLD, broker.meta.version() >= ClusterVersion::SECOND);
+        (group_id.starts_with(HOLD_PREFIX) && !is_job_hold(group_id), broker.meta.version() >= ClusterVersion::SECOND);
     if is_hold && can_note {
         hold_subscribed_topics(broker, guest, origin, group_id, &applicant).await?;
     }

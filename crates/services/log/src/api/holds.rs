@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use anyhow::Result;
 use kafka_protocol::messages::OffsetFetchRequest;
 use weir_catalog::log::{
-    AskOfHold, Committed, HOLD_PREFIX, JOB_HOLD, PartitionId, Sender, SubscribeHold, check_topic_name,
+    AskOfHold, Committed, HOLD_PREFIX, PartitionId, Sender, SubscribeHold, check_topic_name, is_job_hold,
 };
 use weir_runtime::version::ClusterVersion;
 
@@ -21,7 +21,7 @@ pub(super) async fn cover_asked_topics(
     committed: &BTreeMap<PartitionId, Committed>,
 ) -> Result<BTreeSet<String>> {
     let group = request.group_id.as_str();
-    let is_hold = group.starts_with(HOLD_PREFIX) && group != JOB_HOLD && check_group_id(group).is_ok();
+    let is_hold = group.starts_with(HOLD_PREFIX) && !is_job_hold(group) && check_group_id(group).is_ok();
     if !is_hold || broker.meta.version() < ClusterVersion::THIRD {
         return Ok(BTreeSet::new());
     }

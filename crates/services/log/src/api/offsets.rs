@@ -14,7 +14,8 @@ use kafka_protocol::messages::{
     offset_commit_request::OffsetCommitRequestPartition,
 };
 use weir_catalog::log::{
-    CommitOffsets, Committed, CommittedOffsets, DeleteGroup, GroupRefusal, GroupTooLarge, JOB_HOLD, PartitionId, Sender,
+    CommitOffsets, Committed, CommittedOffsets, DeleteGroup, GroupRefusal, GroupTooLarge, PartitionId, Sender,
+    is_job_hold,
 };
 use weir_kafka::{ErrorCode, is_signed};
 use weir_runtime::{TimedOut, version::ClusterVersion};
@@ -122,7 +123,7 @@ async fn try_commit(
     let bytes: usize = offsets.iter().map(|(_, committed)| OFFSET_BYTES + committed.note.len()).sum();
     let _held = guest.memory.hold(bytes + group.len());
     // On an open cluster, the job would wait in one line with everybody else.
-    if bytes > ORDINARY_COMMIT_BYTES && group != JOB_HOLD {
+    if bytes > ORDINARY_COMMIT_BYTES && !is_job_hold(&group) {
         guest.allowance.throttle(Work::Offsets, COMMIT_WORK * (bytes - ORDINARY_COMMIT_BYTES)).await;
     }
     rights::confirm(guest, &rights)?;
@@ -147,7 +148,7 @@ pub(super) fn check_group_id(id: &str) -> Result<(), ErrorCode> {
 
 /// An open cluster gives every client all rights. But one that moved the job's hold would lose input, and stop the job.
 fn is_reserved(broker: &Broker, group: &str) -> bool {
-    group == JOB_HOLD && broker.host.credentials().is_none()
+    is_job_hold(group) && broker.host.credentials().is_none()
 }
 
 /// A consumer that picks its own partitions names no generation, and may commit while the group has no members.

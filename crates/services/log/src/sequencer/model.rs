@@ -81,7 +81,8 @@ impl Setting {
     fn new() -> (Setting, World) {
         let mut catalog = Catalog::default();
         let mut join = |role| {
-            let (node, address) = (NodeId { machine: "m".into(), role, index: 0 }, Some(Address::new("m", 1)));
+            let (node, address) =
+                (NodeId { machine: "m".into(), role, index: 0, job: Default::default() }, Some(Address::new("m", 1)));
             let registration =
                 Registration { node, zone: "m".into(), address, nonce: 0, replaces: None, build: Default::default() };
             let Outcome::Registered(session) = catalog.apply(1, 0, Change::Register(registration)) else { panic!() };

@@ -13,7 +13,7 @@ use tokio::sync::oneshot;
 use weir_dialect::Limits;
 
 use super::message::{self, ErrandId, Order, Report, Work};
-use crate::engine::{Engine, Event, Tables};
+use crate::engine::{Engine, Event, Tables, lazy};
 use crate::error::{Result, SqlError, SqlState};
 use crate::source::{Contents, Errand, Fetched, LedgerTables, Lender};
 
@@ -40,17 +40,19 @@ pub fn run_backend(limits: Limits) -> io::Result<()> {
     });
     let engine = Engine::within(limits);
     for (work, contents) in starts {
-        let (now, keys, streams, forbidden) = (contents.now, contents.keys(), contents.streams(), contents.forbidden());
-        let ledger = Arc::new(LedgerTables::new(contents, node.clone()));
+        let (now, ledger) = (contents.now, Arc::new(LedgerTables::new(contents, node.clone())));
+        let [for_keys, for_streams, for_rights, for_sizes] = [(); 4].map(|()| ledger.clone());
         let tables = Tables {
             now,
-            keys,
-            streams,
-            forbidden,
+            keys: lazy(move || for_keys.of_all_jobs(Contents::keys)),
+            streams: lazy(move || for_streams.names_in_all_jobs(Contents::streams)),
+            forbidden: lazy(move || for_rights.names_in_all_jobs(Contents::forbidden)),
+            schemas: ledger.schemas(),
             schema: ledger.clone(),
-            size: Box::new(move |name| ledger.size(name)),
+            size: Box::new(move |name| for_sizes.size(name)),
         };
         let outcome = block_on(perform(&engine, work, tables, &node)).map_err(explain_long_texts);
+        let outcome = ledger.failure().map_or(outcome, Err);
         let is_idle = soon(|| engine.is_idle() && lock(&node.errands).awaited.is_empty());
         let panic = FIRST_PANIC.get();
         let is_idle = is_idle && panic.is_none();

@@ -138,7 +138,9 @@ impl Query<'_> {
     ) -> Result<End, Failure> {
         loop {
             let (report, reservation) = self.receive(&mut socket).await?;
-            watched.is_planning.set(false);
+            if !matches!(report, Report::Errand(_, Errand::Open(_))) {
+                watched.is_planning.set(false);
+            }
             // Both receivers outlive this.
             match report {
                 Report::Errand(id, errand) => drop(errands.send((id, errand)).await),

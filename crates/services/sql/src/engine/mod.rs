@@ -40,11 +40,13 @@ pub(crate) const STACK_BYTES: usize = 64 << 20;
 pub(crate) struct Tables {
     pub schema: Arc<dyn SchemaProvider>,
     /// By each table's name, the positions of its key's columns, and whether it is a primary key.
-    pub keys: HashMap<String, (Vec<usize>, bool)>,
+    pub keys: Lazy<HashMap<String, (Vec<usize>, bool)>>,
     /// The names of those whose rows expire. The catalog lists these as views, so that no dump takes a part of their rows.
-    pub streams: HashSet<String>,
+    pub streams: Lazy<HashSet<String>>,
     /// The names of those that the user may not read.
-    pub forbidden: HashSet<String>,
+    pub forbidden: Lazy<HashSet<String>>,
+    /// The schemas that they have beside `public`.
+    pub schemas: Vec<String>,
     pub size: Size,
     /// The time at which they are read.
     pub now: SystemTime,
@@ -53,12 +55,17 @@ pub(crate) struct Tables {
 /// Gives the bytes of the table of some name, if those are known.
 type Size = Box<dyn Fn(&str) -> Result<Option<u64>> + Send + Sync>;
 
-type LazyPlanner = LazyLock<Planner, Box<dyn FnOnce() -> Planner + Send>>;
+/// What most statements never need.
+type Lazy<T> = LazyLock<T, Box<dyn FnOnce() -> T + Send>>;
+
+pub(crate) fn lazy<T>(make: impl FnOnce() -> T + Send + 'static) -> Lazy<T> {
+    LazyLock::new(Box::new(make))
+}
 
 pub(crate) struct Engine {
     threads: OnceCell<Runtime>,
     thread_count: usize,
-    planner: Arc<LazyPlanner>,
+    planner: Arc<Lazy<Planner>>,
 }
 
 /// All that determines a query's answer, besides the tables.
@@ -125,7 +132,7 @@ impl Engine {
 
     pub fn within(limits: Limits) -> Self {
         let thread_count = limits.threads;
-        let planner = Arc::new(LazyPlanner::new(Box::new(move || Planner::new(limits))));
+        let planner = Arc::new(lazy(move || Planner::new(limits)));
         Self { threads: OnceCell::new(), thread_count, planner }
     }
 

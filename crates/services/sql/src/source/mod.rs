@@ -2,8 +2,10 @@
 //!
 //! A snapshot stays in the node. A query borrows it: it asks for plans and for bytes, and decodes them in its backend.
 
+mod added_jobs;
 pub(crate) mod columns;
 mod conditions;
+mod epochs;
 mod expiry;
 mod filters;
 mod log;
@@ -31,7 +33,9 @@ use weir_meta::Meta;
 use weir_runtime::{Host, Moment};
 use weir_security::{Rights, Visitor};
 
+use self::added_jobs::{AddedViews, LatestViews};
 pub(crate) use self::conditions::mark_hidden_bounds;
+pub(crate) use self::epochs::{EpochChoices, FIRST_SCHEMA};
 pub(crate) use self::log::LogSnapshot;
 use self::log::{Log, Stretch};
 use self::patience::Patience;
@@ -39,7 +43,7 @@ use self::shown::ViewRelation;
 pub(crate) use self::table::{LedgerTables, table_of_topic};
 use crate::error::{Result, SqlError, SqlState};
 use crate::quota::Quota;
-use crate::variables::{EXPIRED_CHANGES, SkipsExpired};
+use crate::variables::{EPOCH, EXPIRED_CHANGES, Variables};
 use crate::views::{Directory, HIDDEN};
 
 /// How long a statement waits to learn the newest epoch. Enough for an election.
@@ -49,19 +53,13 @@ pub(crate) struct Source {
     host: Host,
     meta: Meta,
     reader: Reader,
+    latest_added_views: LatestViews,
     /// Those of the epoch that was read last.
     latest_views: RefCell<Option<(Epoch, Arc<Directory>)>>,
 }
 
 /// The job's materialized views, if the cluster has ever run a job in SQL.
 type StoredViews = Option<Arc<Directory>>;
-
-/// What `weir.epoch` says.
-#[derive(Clone, PartialEq, Eq)]
-pub(crate) enum EpochChoice {
-    Number(u64),
-    Name(String),
-}
 
 /// What one statement reads: all tables at one epoch, by the settings of that moment.
 pub(crate) struct View {
@@ -74,6 +72,9 @@ pub(crate) struct View {
     pub now: SystemTime,
     opened: Moment,
     patience: RefCell<Patience>,
+    /// The name of its job, unless that is the first.
+    job: Option<String>,
+    added: AddedViews,
 }
 
 /// Views of equal versions give equal answers.
@@ -89,16 +90,18 @@ pub(crate) struct Version {
 
 impl Source {
     pub fn new(host: Host, meta: Meta, reader: Reader) -> Self {
-        Self { host, meta, reader, latest_views: RefCell::default() }
+        Self { host, meta, latest_added_views: Rc::default(), reader, latest_views: RefCell::default() }
     }
 
-    /// The tables as of `epoch`, or else as of the newest epoch that anybody has seen.
-    pub async fn snapshot(&self, epoch: Option<EpochChoice>) -> Result<Snapshot> {
+    /// The tables as of the first job's among `epochs`, or else as of the newest epoch that anybody has seen.
+    pub async fn snapshot(&self, epochs: &EpochChoices) -> Result<Snapshot> {
         let newest = self.host.timeout(HEAD_PATIENCE, self.reader.snapshot()).await;
         let newest = newest.map_err(|_| unavailable("confirm the newest epoch"))?;
-        match epoch {
-            Some(EpochChoice::Number(epoch)) => newest.as_of(Epoch(epoch)).map_err(read_failed),
-            Some(EpochChoice::Name(name)) => newest.named(&name).map_err(read_failed),
+        if let Some(job) = epochs.added_jobs().find(|job| newest.schemas().iter().all(|it| it.name != *job)) {
+            return Err(SqlState::INVALID_SETTING.error(format!("{EPOCH} names the job `{job}`, and there is none")));
+        }
+        match epochs.of(FIRST_SCHEMA) {
+            Some(choice) => choice.among(&newest),
             None => Ok(newest),
         }
     }
@@ -113,14 +116,31 @@ impl Source {
         visitor: Rc<Visitor>,
         snapshot: Rc<Snapshot>,
         log: Option<Rc<LogSnapshot>>,
-        skips_expired: SkipsExpired,
+        variables: &Variables,
         now: SystemTime,
     ) -> Result<View> {
-        let views = self.stored_views(&snapshot).await?;
+        let (views, skips_expired) = (self.stored_views(&snapshot).await?, variables.skips_expired());
+        let added = AddedViews {
+            choices: variables.epochs(),
+            latest: self.latest_added_views.clone(),
+            opened: RefCell::default(),
+        };
         let (opened, patience) = (self.host.now(), RefCell::new(Patience::new()));
         let (log, skips_expired) =
             (Log::new(&self.host, &self.meta, log, skips_expired.records), skips_expired.changes);
-        Ok(View { host: self.host.clone(), visitor, snapshot, views, log, skips_expired, now, opened, patience })
+        Ok(View {
+            host: self.host.clone(),
+            visitor,
+            snapshot,
+            views,
+            log,
+            skips_expired,
+            now,
+            opened,
+            patience,
+            job: None,
+            added,
+        })
     }
 
     async fn stored_views(&self, snapshot: &Snapshot) -> Result<StoredViews> {
@@ -160,6 +180,9 @@ impl View {
             relations,
             views: self.views.clone(),
             topics: self.snapshot.topics().clone(),
+            schemas: self.snapshot.schemas().clone(),
+            job: self.job.clone(),
+            problem: None,
             expired: self.snapshot.latest_expired(),
             gaps: self.snapshot.epoch_gaps().to_vec(),
             skips_expired: self.skips_expired,
@@ -201,6 +224,8 @@ impl View {
             Errand::Fetch(stretch) => {
                 return self.log.fetch(stretch).await.map(|(batches, rest)| Fetched::Records(batches, rest));
             }
+            Errand::Open(job) => return Ok(Fetched::Job(Box::pin(self.open_job(job)).await?.map(Box::new))),
+            Errand::InJob(job, errand) => return self.run_in_job(&job, *errand).await,
             Errand::Count(scan) => self.snapshot.count(&scan).map(Fetched::Count),
             Errand::Measure(relation) => self.snapshot.bytes(&relation).await.map(Fetched::Size),
             Errand::Plan(scan) => self.snapshot.plan(&scan).await.map(Fetched::Piece),
@@ -234,6 +259,11 @@ pub(crate) struct Contents {
     relations: Arc<[Relation]>,
     views: StoredViews,
     topics: Arc<[String]>,
+    /// The added jobs, whose own contents are [asked for](Errand::Open) when they are needed.
+    schemas: Arc<[weir_catalog::jobs::Schema]>,
+    /// If it is of one of those: its name, and why its rows cannot be read.
+    job: Option<String>,
+    problem: Option<SqlError>,
     /// The latest epoch whose changes are gone.
     expired: Epoch,
     gaps: Vec<EpochGap>,
@@ -280,12 +310,17 @@ pub(crate) enum Errand {
     /// The records of a topic, from the first in each partition that has at least this timestamp.
     Locate(String, Option<i64>),
     Fetch(Stretch),
+    /// The tables of the added job of this name.
+    Open(String),
+    /// Any of the first four, for a job that has been opened.
+    InJob(String, Box<Errand>),
 }
 
 #[derive(Serialize, Deserialize)]
 pub(crate) enum Fetched {
     Count(Bounds<u64>),
     Size(u64),
+    Job(Option<Box<Contents>>),
     Piece(Piece),
     Files(Vec<Bytes>),
     Stretches(Vec<Stretch>),
@@ -325,6 +360,11 @@ impl Loan {
         }
         let Fetched::Files(files) = self.ask(Errand::Read(spans)).await? else { unreachable!("a read gives files") };
         Ok(files)
+    }
+
+    /// For the planner, which cannot wait in any other way. The runtime must have several threads.
+    fn ask_and_wait(&self, errand: Errand) -> Result<Fetched> {
+        tokio::task::block_in_place(|| tokio::runtime::Handle::current().block_on(self.ask(errand)))
     }
 
     async fn ask(&self, errand: Errand) -> Result<Fetched> {

@@ -14,25 +14,30 @@ use crate::error::{Result, SqlState};
 const BOOKKEEPING: [&str; 3] = [EPOCHS, EPOCH_OFFSETS, LOG_GAPS];
 
 /// The name that a right must cover for the relation that is `stored` under this one, if it needs any.
-fn subject<'a>(stored: &'a str, views: &'a StoredViews, rights: &Rights) -> Option<&'a str> {
+///
+/// That of an added job's table begins with the name of the `job`.
+fn subject(stored: &str, (job, views): (&Option<String>, &StoredViews), rights: &Rights) -> Option<String> {
+    let qualified = |name: &str| job.as_ref().map_or(name.to_owned(), |job| format!("{job}.{name}"));
     // No table's own name ends like this.
     let table = stored.strip_suffix("_changes").unwrap_or(stored);
     // Views with equal queries may share a table.
     let views = views.iter().flat_map(|directory| &directory.views).filter(|view| view.table == table);
-    let view = views.max_by_key(|view| rights.allow_on(Right::Read, &view.name));
-    (!BOOKKEEPING.contains(&table)).then(|| view.map_or(table, |view| &view.name))
+    let view = views.max_by_key(|view| rights.allow_on(Right::Read, &qualified(&view.name)));
+    (!BOOKKEEPING.contains(&table)).then(|| qualified(view.map_or(table, |view| &view.name)))
 }
 
 impl View {
     /// Fails unless the user may read the relation that is `stored` under this name.
     pub fn admit(&self, stored: &str) -> Result<()> {
-        subject(stored, &self.views, &self.visitor.rights()).map_or(Ok(()), |name| self.admit_to(name))
+        subject(stored, (&self.job, &self.views), &self.visitor.rights()).map_or(Ok(()), |name| self.admit_to(&name))
     }
 
     pub(super) fn admit_errand(&self, errand: &Errand) -> Result<()> {
         match errand {
             Errand::Count(scan) | Errand::Plan(scan) => self.admit(&scan.relation),
             Errand::Locate(topic, _) => self.admit_to(topic),
+            // The job's own view is asked in turn.
+            Errand::Open(_) | Errand::InJob(..) => Ok(()),
             // The last two go on from what one of the others has given.
             Errand::Measure(_) | Errand::Read(_) | Errand::Fetch(_) => Ok(()),
         }
@@ -53,7 +58,7 @@ impl Contents {
         let tables = self.tables().map(|it| (it.name.clone(), it.name.clone()));
         let mut tables = HashMap::<_, _>::from_iter(tables);
         tables.extend(self.views("").map(|view| (view.name, view.stored.name)));
-        tables.retain(|_, stored| subject(stored, &self.views, &self.rights).is_some_and(lacks));
+        tables.retain(|_, stored| subject(stored, (&self.job, &self.views), &self.rights).is_some_and(|it| lacks(&it)));
         let topics = self.topics.iter().filter(|topic| lacks(topic)).map(|topic| table::name_of_topic(topic));
         tables.into_keys().chain(topics).collect()
     }

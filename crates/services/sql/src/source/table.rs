@@ -1,5 +1,6 @@
 //! The ledger's relations, as DataFusion plans them.
 
+use std::collections::{HashMap, HashSet};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 
@@ -13,8 +14,10 @@ use datafusion::logical_expr::{Expr, TableProviderFilterPushDown, lit};
 use datafusion::physical_plan::ExecutionPlan;
 use siphasher::sip::SipHasher13;
 use weir_catalog::incarnations::EpochGap;
+use weir_catalog::jobs::Schema;
 use weir_ledger::{Epoch, EpochFilter, Relation, Scan};
 
+use super::added_jobs::AddedTables;
 use super::log::Topic;
 use super::resolved::Resolved;
 use super::rows::Rows;
@@ -28,6 +31,8 @@ const TOPIC_PREFIX: &str = "log.";
 
 /// It is not listed among the tables, so that a dump leaves it out.
 const VIEW_SOURCES: &str = "weir.view_sources";
+/// What it is called in the schema of an added job.
+const OWN_VIEW_SOURCES: &str = "weir_view_sources";
 
 /// What the catalog calls a topic. PostgreSQL's clients cut names to 63 bytes, so a longer one gets a short form.
 pub(crate) fn table_of_topic(topic: &str) -> String {
@@ -47,21 +52,64 @@ pub(super) fn name_of_topic(topic: &str) -> String {
 pub(crate) struct LedgerTables {
     contents: Arc<Contents>,
     loan: Loan,
+    added: AddedTables,
 }
 
 impl LedgerTables {
     pub fn new(contents: Contents, lender: Arc<dyn Lender>) -> Self {
-        Self { contents: Arc::new(contents), loan: Loan(lender) }
+        Self { contents: Arc::new(contents), loan: Loan(lender), added: AddedTables::default() }
+    }
+
+    /// Those beside `public` that have tables or may get some.
+    pub fn schemas(&self) -> Vec<String> {
+        let jobs = self.contents.schemas.iter().map(|schema| schema.name.clone());
+        (!self.contents.topics.is_empty()).then(|| "log".to_owned()).into_iter().chain(jobs).collect()
+    }
+
+    /// Gathers what `facts` says of the tables of each job, by their names. It blocks.
+    pub fn of_all_jobs<Fact, Facts: IntoIterator<Item = (String, Fact)>>(
+        &self,
+        facts: impl Fn(&Contents) -> Facts,
+    ) -> HashMap<String, Fact> {
+        let mut all = HashMap::from_iter(facts(&self.contents));
+        for Schema { name: job, .. } in self.contents.schemas.iter() {
+            let Ok(Some(tables)) = self.added.of(job, &self.loan) else { continue };
+            all.extend(facts(&tables.contents).into_iter().map(|(name, fact)| (format!("{job}.{name}"), fact)));
+        }
+        all
+    }
+
+    /// The same for a set of names.
+    pub fn names_in_all_jobs<Names: IntoIterator<Item = String>>(
+        &self,
+        names: impl Fn(&Contents) -> Names,
+    ) -> HashSet<String> {
+        self.of_all_jobs(|contents| names(contents).into_iter().map(|name| (name, ()))).into_keys().collect()
+    }
+
+    /// Why a job was left out of an answer, if one was.
+    pub fn failure(&self) -> Option<SqlError> {
+        self.added.failure()
+    }
+
+    /// If `name` is in the schema of an added job: that job's tables, and the name among those. It blocks.
+    fn in_job<'a>(&self, name: &'a str) -> Result<Option<(Arc<LedgerTables>, &'a str)>, SqlError> {
+        let is_job = |(job, _): &(&str, &str)| self.contents.schemas.iter().any(|schema| schema.name == *job);
+        let Some((job, table)) = name.split_once('.').filter(is_job) else { return Ok(None) };
+        let table = if table == OWN_VIEW_SOURCES { VIEW_SOURCES } else { table };
+        Ok(self.added.of(job, &self.loan)?.map(|tables| (tables, table)))
     }
 
     /// The bytes of one copy of a table's files, or `None` for a topic. It blocks, so the runtime must have several threads.
     pub fn size(&self, name: &str) -> Result<Option<u64>, SqlError> {
+        if let Some((tables, name)) = self.in_job(name)? {
+            return tables.size(name);
+        }
         let Some(stored) = self.contents.view(name).map(|view| view.stored).or(self.contents.table(name).cloned())
         else {
             return Ok(None);
         };
-        let answer = self.loan.ask(Errand::Measure(stored.name));
-        match tokio::task::block_in_place(|| tokio::runtime::Handle::current().block_on(answer))? {
+        match self.loan.ask_and_wait(Errand::Measure(stored.name))? {
             Fetched::Size(bytes) => Ok(Some(bytes)),
             _ => unreachable!("it was asked to measure"),
         }
@@ -76,20 +124,26 @@ impl LedgerTables {
 #[async_trait]
 impl SchemaProvider for LedgerTables {
     fn table_names(&self) -> Vec<String> {
-        let topics = self.contents.topics.iter().map(|topic| name_of_topic(topic));
-        let tables = self.contents.tables().map(|it| it.name.clone()).filter(|name| self.contents.view(name).is_none());
-        tables.chain(self.contents.views("").map(|view| view.name)).chain(topics).collect()
+        let names = |contents: &Contents| {
+            let topics = contents.topics.iter().map(|topic| name_of_topic(topic));
+            let tables = contents.tables().map(|it| it.name.clone());
+            Vec::from_iter(tables.chain(contents.views("").map(|view| view.name)).chain(topics))
+        };
+        self.names_in_all_jobs(names).into_iter().collect()
     }
 
     fn table_exist(&self, name: &str) -> bool {
-        name == VIEW_SOURCES
+        self.in_job(name).ok().flatten().is_some_and(|(tables, name)| tables.table_exist(name))
+            || name == VIEW_SOURCES
             || self.contents.table(name).is_some()
             || self.contents.view(name).is_some()
             || self.topic(name).is_some()
     }
 
     async fn table(&self, name: &str) -> Result<Option<Arc<dyn TableProvider>>> {
-        if name == VIEW_SOURCES {
+        if let Some((tables, name)) = self.in_job(name)? {
+            return tables.table(name).await;
+        } else if name == VIEW_SOURCES {
             let rows = crate::views::view_sources(self.contents.views.as_ref().map_or(&[], |it| &it.views))?;
             return Ok(Some(Arc::new(MemTable::try_new(rows.schema(), vec![vec![rows]])?)));
         } else if let Some(topic) = self.topic(name) {

@@ -7,6 +7,7 @@
 //! To add a feature, give the model what it keeps, draw its operations in an [`Actor`], and read it back in [`World::check`].
 //! Backups, restores and copies then cover it too.
 
+mod added_jobs;
 mod backups;
 mod job;
 mod model;
@@ -73,6 +74,7 @@ pub async fn story_where_features_meet(simulation: Simulation) {
 enum Actor<'a> {
     Input,
     Topic(&'static str),
+    Job(&'static str),
     Epochs,
     Savepoints,
     Upgrades,
@@ -86,7 +88,7 @@ impl Actor<'_> {
     fn longest_gap(self) -> Duration {
         match self {
             Actor::Input | Actor::Topic(_) => SECOND,
-            Actor::Epochs | Actor::Savepoints | Actor::Backups(_) => SECOND * 4,
+            Actor::Job(_) | Actor::Epochs | Actor::Savepoints | Actor::Backups(_) => SECOND * 4,
             Actor::Upgrades | Actor::Settings | Actor::Machines(_) => SECOND * 15,
         }
     }
@@ -95,6 +97,7 @@ impl Actor<'_> {
         match self {
             Actor::Input => world.feed_job().await,
             Actor::Topic(name) => world.change_topic(name).await,
+            Actor::Job(name) => world.use_job(name).await,
             Actor::Epochs => world.use_epochs().await,
             Actor::Savepoints => world.use_savepoints().await,
             Actor::Upgrades => world.upgrade().await,
@@ -113,6 +116,8 @@ struct World {
     memory: RefCell<Memory>,
     /// What has been read of the job's results since they were last judged.
     sightings: RefCell<Vec<Sighting>>,
+    /// The same for the added jobs.
+    readings: RefCell<Vec<added_jobs::Reading>>,
     last_number: Cell<Number>,
     /// The newest epoch that this incarnation began with.
     restored_epoch: Cell<u64>,
@@ -133,6 +138,7 @@ impl World {
         tracing::info!("{shape:?}");
         let cluster = Rc::new(Cluster::start_read_by(simulation, shape, None).await);
         cluster.programs.install(None, job::job(false));
+        cluster.run_added_jobs();
         let (model, memory, sightings, last_number, restored_epoch, vault, backups) = Default::default();
         cluster.bucket.set_least_bytes(simulation.pick(&[0, 0, 100]));
         let (register, simulation) = (SimulatedBucket::new(simulation), simulation.clone());
@@ -142,6 +148,7 @@ impl World {
             model,
             memory,
             sightings,
+            readings: RefCell::default(),
             last_number,
             restored_epoch,
             vault,
@@ -160,6 +167,7 @@ impl World {
         let vault = is_backed_up.then(|| self.vault());
         let mut actors =
             vec![Actor::Epochs, Actor::Savepoints, Actor::Upgrades, Actor::Settings, Actor::Machines(&operator)];
+        actors.extend(added_jobs::NAMES.map(Actor::Job));
         actors.retain(|_| simulation.chance(0.7));
         actors.extend(topics::TOPICS.map(Actor::Topic).into_iter().chain([Actor::Input]));
         actors.extend(vault.as_deref().map(Actor::Backups));
@@ -184,6 +192,7 @@ impl World {
     async fn check(&self) {
         self.simulation.within(EVENTUALLY, "the topics to be read", self.check_topics()).await;
         self.simulation.within(EVENTUALLY, "the job's results to be read", self.check_results()).await;
+        self.simulation.within(EVENTUALLY, "the added jobs to be read", self.check_jobs()).await;
         let miscounted = self.cluster.query(Miscounted).await;
         assert!(miscounted.is_empty(), "these extents have more references than users: {miscounted:?}");
     }

@@ -19,6 +19,7 @@ pub struct Model {
     pub input: BTreeMap<Number, Input>,
     /// What each epoch that was read has covered.
     pub epochs: BTreeMap<u64, Offsets>,
+    pub jobs: BTreeMap<&'static str, super::added_jobs::Added>,
     /// The named epochs.
     pub names: BTreeMap<&'static str, u64>,
     pub savepoints: BTreeMap<&'static str, Savepoint>,

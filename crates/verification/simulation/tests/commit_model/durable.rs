@@ -70,7 +70,7 @@ pub struct Durable {
 
 impl Default for Durable {
     fn default() -> Durable {
-        let node = NodeId { machine: "m".into(), role: Role::Coordinator, index: 0 };
+        let node = NodeId { machine: "m".into(), role: Role::Coordinator, index: 0, job: Default::default() };
         let address = Some(Address::new("m", 1));
         let mut catalog = Catalog::default();
         catalog.apply(

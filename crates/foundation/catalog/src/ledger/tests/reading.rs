@@ -236,7 +236,7 @@ fn hours_of_epochs_that_are_due_at_once_expire_over_several_commits_from_the_thi
 #[test]
 fn runs_have_pieces_of_their_own_from_the_third_version_on_and_none_can_be_left_out() {
     let (mut books, tables) = unmerged(3000);
-    let second = books.fixture.catalog.jobs.add();
+    let second = books.fixture.catalog.jobs.add(Default::default());
     books.fixture.catalog.jobs[second].ledger = books.ledger().clone();
     books.write_epoch(&tables, 1);
     let catalog = &mut books.fixture.catalog;

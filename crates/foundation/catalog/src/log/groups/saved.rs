@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use serde::{Deserialize, Serialize};
 
 use super::{GROUP_BYTES, Group, Groups, refund};
-use crate::log::{JOB_HOLD, Topic};
+use crate::log::{Topic, is_job_hold};
 
 /// Each group that had any, with no other offsets, and without its members.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -14,7 +14,7 @@ pub(in crate::log) struct SavedOffsets(BTreeMap<String, Group>);
 impl Groups {
     pub(in crate::log) fn save(&self, topic: &Topic) -> SavedOffsets {
         let ids = Vec::from_iter(topic.ids());
-        let saved = self.by_id.iter().filter(|(id, _)| *id != JOB_HOLD).filter_map(|(id, group)| {
+        let saved = self.by_id.iter().filter(|(id, _)| !is_job_hold(id)).filter_map(|(id, group)| {
             let own = group.committed().filter(|(partition, _)| ids.binary_search(partition).is_ok());
             let offsets = BTreeMap::from_iter(own.map(|(&partition, offset)| (partition, offset.clone())));
             let blank = Group { is_certified: group.is_certified, ..Group::new(group.founder, group.last_commit_ms) };

@@ -19,7 +19,8 @@ impl Fixture {
     }
 
     fn raise_version(&mut self) {
-        let (node, zone) = (NodeId { machine: "new".into(), role: Role::Ledger, index: 0 }, "new".into());
+        let (node, zone) =
+            (NodeId { machine: "new".into(), role: Role::Ledger, index: 0, job: Default::default() }, "new".into());
         let build = Versions::SOURCE;
         self.change(Change::Register(Registration { node, zone, address: None, nonce: 0, replaces: None, build }));
         self.catalog.plan.wanted.machines.push(PlannedMachine { name: "new".into(), ..Default::default() });

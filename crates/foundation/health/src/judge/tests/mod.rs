@@ -61,7 +61,7 @@ impl Cluster {
         let peers = vec![Peers::default(); machines];
         let mut cluster = Cluster { catalog, judge, probers: Vec::new(), orders, peers, ticks: 0, changes: 0 };
         for machine in 0..machines {
-            let node = NodeId { machine: machine.to_string(), role: Role::Prober, index: 0 };
+            let node = NodeId { machine: machine.to_string(), role: Role::Prober, index: 0, job: Default::default() };
             let registration = Registration {
                 node,
                 zone: (machine % 5).to_string(),

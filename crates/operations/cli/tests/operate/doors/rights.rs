@@ -154,3 +154,23 @@ fn an_analyst_reads_only_its_own_tables_by_any_way() {
     cluster.await_log("ledger", &["uses a right", "analyst", "127.0.0.1", "intervals"]);
     cluster.await_log("ledger", &["is refused", "analyst", "read:bills"]);
 }
+
+#[test]
+fn a_right_names_an_added_jobs_table_with_its_schema() {
+    let cluster = Secured::start(1);
+    let job = "CREATE SOURCE tips (id int8) WITH (topic = 'tips');
+        CREATE MATERIALIZED VIEW bills AS SELECT id, count(*) FROM tips GROUP BY id;";
+    fs::write(cluster.0.dir().join("theft.sql"), job).unwrap();
+    succeed(cluster.0.dir(), "job add theft --job theft.sql --dir .");
+    cluster.add_user("clerk", "read:bills");
+    cluster.add_user("detective", "read:theft.*");
+    for (user, own, other) in [("clerk", "bills", "theft.bills"), ("detective", "theft.bills", "bills")] {
+        for ending in ["", "_changes"] {
+            assert_eq!(cluster.psql(user, &format!("SELECT count(*) FROM {own}{ending}")).unwrap(), "0\n");
+            let outcome = cluster.psql(user, &format!("TABLE {other}{ending}"));
+            assert!(outcome.as_ref().is_err_and(|it| it.contains("42501")), "{user}: {outcome:?}");
+        }
+    }
+    let outcome = cluster.psql("clerk", "SET search_path = theft; SELECT * FROM bills WHERE id = 1");
+    assert!(outcome.as_ref().is_err_and(|it| it.contains("42501")), "{outcome:?}");
+}

@@ -22,11 +22,13 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use futures::FutureExt;
+use futures::future::OptionFuture;
 use serde::{Deserialize, Serialize};
 use tokio::sync::{Mutex, Notify, OnceCell, watch};
 use tokio::task::spawn_blocking;
 use weir::program::{Image, OWN_IMAGE, Vouched};
 use weir_catalog::job::{JobRelease, ListSavepoints, OfferFirstProgram, Program, Release, ReleaseId, Savepoint};
+use weir_catalog::jobs::ListAddedPrograms;
 use weir_meta::Voters;
 
 pub use self::build::{check_versions, is_weir};
@@ -65,7 +67,9 @@ pub(crate) struct Programs {
     /// As last heard. Until then it is release 0, which the catalog fences if it is out of date.
     release: watch::Sender<Release>,
     savepoints: RefCell<BTreeMap<String, Option<Savepoint>>>,
-    /// The release or the savepoints have changed.
+    /// The files of the added jobs.
+    added: RefCell<Vec<(Program, bool)>>,
+    /// The release, the savepoints or those have changed.
     changed: Notify,
     expected: Notify,
     /// The programs of the upgrades that this machine is carrying out.
@@ -172,8 +176,23 @@ impl Site {
         tokio::select! {
             never = programs.watch(voters) => never,
             never = programs.watch_savepoints(voters) => never,
+            never = self.watch_added_programs() => never,
             never = programs.keep_watch_on_leader(voters) => never,
             never = self.look_after_copies() => never,
+        }
+    }
+
+    async fn watch_added_programs(&self) -> Infallible {
+        loop {
+            let known = self.programs.added.borrow().clone();
+            let may_have_any = !known.is_empty() || !self.plan.borrow().jobs.is_empty();
+            match OptionFuture::from(may_have_any.then(|| self.voters.watch(ListAddedPrograms, &known))).await {
+                Some(Ok(programs)) => {
+                    self.programs.added.replace(programs);
+                    self.programs.changed.notify_one();
+                }
+                _ => self.host.sleep(HALTED_PAUSE).await,
+            }
         }
     }
 

@@ -9,6 +9,8 @@ use std::time::{Duration, Instant};
 use anyhow::Result;
 use weir::program::OWN_IMAGE;
 use weir_catalog::job::{JobRelease, ListSavepoints, Program, Release};
+use weir_catalog::jobs::ListAddedPrograms;
+use weir_catalog::plan::ReadPlan;
 
 use super::{FOLDER, Site, programs_of};
 use crate::job::QUORUM_PATIENCE;
@@ -41,6 +43,7 @@ impl Site {
         let mut needed = vec![(program, "the job's program")];
         needed.extend(next.map(|next| (next, "the job's next program")));
         needed.extend(programs_of(&self.programs.savepoints.borrow()).map(|it| (it.clone(), "a savepoint's program")));
+        needed.extend(self.programs.added.borrow().iter().map(|(it, _)| (it.clone(), "an added job's program")));
         let (mut seen, mut lacks) = (Vec::new(), Vec::new());
         for (program, purpose) in needed {
             if !seen.contains(&program) {
@@ -87,7 +90,12 @@ impl Site {
     pub(crate) async fn tidy_programs(&self, candidate: Option<&Program>) {
         let (voters, mut needed) = (&self.voters, self.programs.held());
         // In this order: a program that is no longer the job's can take no more savepoints.
-        let ask = async { anyhow::Ok((voters.query(JobRelease).await?, voters.query(ListSavepoints).await?)) };
+        let ask = async {
+            if !voters.query(ReadPlan).await?.jobs.is_empty() {
+                needed.extend(voters.query(ListAddedPrograms).await?.into_iter().map(|(program, _)| program));
+            }
+            anyhow::Ok((voters.query(JobRelease).await?, voters.query(ListSavepoints).await?))
+        };
         let Ok(Ok((Release { program, next, outdated, .. }, savepoints))) =
             self.host.timeout(QUORUM_PATIENCE, ask).await
         else {

@@ -2,6 +2,7 @@
 
 use weir_catalog::ledger::Waiting;
 use weir_cluster::Overview;
+use weir_cluster::added_jobs::{JobState, JobStatus};
 use weir_engine::report::{CheckpointReport, JobReport, StageReport};
 
 use super::Sheet;
@@ -12,6 +13,7 @@ pub(super) fn describe(sheet: &mut Sheet, overview: &Overview, waiting: Option<W
         return;
     }
     commits(sheet, overview, waiting);
+    added_jobs(sheet, &overview.jobs);
     if let Some(job) = &overview.job {
         flow(sheet, job);
         job.checkpoints.back().into_iter().for_each(|latest| checkpoint(sheet, latest));
@@ -53,6 +55,18 @@ fn commits(sheet: &mut Sheet, overview: &Overview, waiting: Option<Waiting>) {
 
     let latest = overview.recoveries.iter().rev().find_map(|recovery| recovery.took).map(|took| took.as_secs_f64());
     sheet.metric("weir_recovery_seconds", "How long the latest finished recovery took.").set(latest);
+}
+
+fn added_jobs(sheet: &mut Sheet, jobs: &[JobStatus]) {
+    // Prometheus gives the label `job` a meaning of its own.
+    let mut each = |name, help, value: fn(&JobStatus) -> Option<f64>| {
+        sheet.metric(name, help).by("name", jobs.iter().filter_map(|job| Some((&job.name, value(job)?))));
+    };
+    each("weir_job_running", "Whether an added job commits.", |it| Some((it.state == JobState::Running).into()));
+    each("weir_job_epoch", "Its newest epoch.", |it| Some(it.epoch as f64));
+    each("weir_job_lag_seconds", "How far its output is behind its input.", |it| it.lag_seconds);
+    each("weir_job_used_bytes", "What counts against its budget.", |it| Some(it.usage.total() as f64));
+    each("weir_job_budget_bytes", "What it may keep on the disks.", |it| Some((it.disk_mib << 20) as f64));
 }
 
 fn flow(sheet: &mut Sheet, job: &JobReport) {

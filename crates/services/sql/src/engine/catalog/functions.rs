@@ -150,10 +150,10 @@ fn relation_size(catalog: &Catalog, arguments: &[&str]) -> Result<Option<String>
     let Some(relation) = catalog.relations().iter().find(|it| it.oid == oid(arguments[0])) else {
         return no_size(catalog, arguments);
     };
-    match (relation.schema, catalog.profile.objects.temporary(&relation.name).map(|it| &it.definition)) {
-        ("public" | "log", _) => Ok((catalog.tables.size)(&relation.ledger_name())?.map(|bytes| bytes.to_string())),
+    match (relation.schema.as_str(), catalog.profile.objects.temporary(&relation.name).map(|it| &it.definition)) {
         (super::TEMPORARY, Some(crate::objects::Definition::Table(rows))) => give(rows.len()),
-        _ => give(0),
+        (super::TEMPORARY | "pg_catalog" | "information_schema", _) => give(0),
+        _ => Ok((catalog.tables.size)(&relation.ledger_name())?.map(|bytes| bytes.to_string())),
     }
 }
 
@@ -193,7 +193,7 @@ fn set_config(catalog: &Catalog, arguments: &[&str]) -> Result<Option<String>> {
     variables.set(name, value)?;
     let (shown, planned) = (variables.get(name).unwrap_or(value).to_owned(), &catalog.profile.variables);
     let changes_zone = variables.zone() != planned.zone();
-    let changes_rows = variables.epoch() != planned.epoch() || variables.skips_expired() != planned.skips_expired();
+    let changes_rows = variables.epochs() != planned.epochs() || variables.skips_expired() != planned.skips_expired();
     let reads_tables = !effects.tables.is_empty() || !effects.reads.is_empty();
     if !effects.only_gives_settings
         && ((changes_zone || changes_rows) && reads_tables || changes_zone && !effects.only_sets)

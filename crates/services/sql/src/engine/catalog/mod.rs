@@ -88,7 +88,12 @@ impl Catalog {
                 fixed::table(schema, name).map(|it| rows::filled(self, it)).transpose()
             }
             "pg_temp" | TEMPORARY => self.profile.objects.temporary(name).map(|it| self.temporary(it)).transpose(),
-            _ => Ok(in_ledger(format!("{schema}.{name}"))),
+            "log" | "weir" => Ok(in_ledger(format!("{schema}.{name}"))),
+            _ => {
+                // The job may get such a table at any time, which would then hide one further along the path.
+                self.effects().tables.insert(format!("{schema}.{name}"));
+                Ok(in_ledger(format!("{schema}.{name}")))
+            }
         }
     }
 

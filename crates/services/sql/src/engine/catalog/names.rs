@@ -9,20 +9,21 @@ use crate::variables::{USER, split_names};
 
 impl Catalog {
     /// With their numbers, which are PostgreSQL's where it has them.
-    pub(super) fn schemas(&self) -> Vec<(&'static str, u32)> {
+    pub(super) fn schemas(&self) -> Vec<(&str, u32)> {
         let mut all = vec![("pg_catalog", 11), ("public", 2200), ("information_schema", 13207)];
-        all.extend(self.tables.schema.table_names().iter().any(|it| it.starts_with("log.")).then_some(("log", 16384)));
+        let number = |name: &str| if name == "log" { 16384 } else { oid_of(&format!("schema {name}"), 0) };
+        all.extend(self.tables.schemas.iter().map(|name| (name.as_str(), number(name))));
         all.extend((!self.profile.objects.temporaries.is_empty()).then_some((TEMPORARY, 16385)));
         all
     }
 
-    pub(super) fn schema(&self, name: &str) -> Option<(&'static str, u32)> {
+    pub(super) fn schema(&self, name: &str) -> Option<(&str, u32)> {
         let name = if name == "pg_temp" { TEMPORARY } else { name };
         self.schemas().into_iter().find(|(known, _)| *known == name)
     }
 
     /// The schemas of `search_path` that exist, perhaps `with_implicit` ones in front.
-    pub(super) fn path(&self, with_implicit: bool) -> Vec<&'static str> {
+    pub(super) fn path(&self, with_implicit: bool) -> Vec<&str> {
         let listed = split_names(self.profile.variables.search_path(), ',').unwrap_or_default();
         let mut path: Vec<&str> = Vec::new();
         for name in listed.iter().map(|it| if it == "$user" { self.user() } else { it }) {
@@ -66,7 +67,11 @@ impl Catalog {
         match kind {
             Reg::Class => {
                 let (_, name, relation) = self.classes().find(|it| it.0 == oid)?;
-                let schema = if self.is_visible(oid)? { String::new() } else { format!("{}.", relation.schema) };
+                let schema = if self.is_visible(oid)? {
+                    String::new()
+                } else {
+                    format!("{}.", quote_identifier(&relation.schema))
+                };
                 Some(schema + &quote_identifier(name))
             }
             Reg::Type => types::formatted(oid, None),

@@ -16,7 +16,7 @@ const NOT_DUMPED: &str =
 
 pub(super) struct Relation {
     pub oid: u32,
-    pub schema: &'static str,
+    pub schema: String,
     pub name: String,
     pub is_view: bool,
     /// Each with whether it can be `NULL`.
@@ -55,7 +55,8 @@ impl Catalog {
         for relation in all[first..].iter_mut().filter(|it| !it.is_view) {
             let columns = self.tables.keys.get(&relation.ledger_name()).filter(|(key, _)| !key.is_empty()).cloned();
             relation.key = columns.and_then(|(columns, is_primary)| {
-                let name = key_names(&relation.name, is_primary).find(|name| taken_names.insert(name.clone()))?;
+                let is_free = |name: &String| taken_names.insert(ledger_name(&relation.schema, name));
+                let name = key_names(&relation.name, is_primary).find(is_free)?;
                 let [index, constraint] = ["index", "constraint"].map(|it| number(&format!("{it} {}", relation.oid)));
                 Some(Key { name, index: index?, constraint: constraint?, columns, is_primary })
             });
@@ -66,7 +67,7 @@ impl Catalog {
         all.extend(self.profile.objects.temporaries.iter().filter_map(|it| {
             Some(Relation {
                 oid: number(&format!("temporary {}", it.name))?,
-                schema: TEMPORARY,
+                schema: TEMPORARY.into(),
                 name: it.name.clone(),
                 is_view: matches!(it.definition, Definition::View { .. }),
                 columns: it.columns.iter().map(|column| (column.clone(), true)).collect(),
@@ -85,8 +86,16 @@ impl Catalog {
             Some((Column::new(field.name(), kind), field.is_nullable()))
         });
         let is_view = self.tables.streams.contains(name);
-        let (schema, name) = name.strip_prefix("log.").map_or(("public", name), |topic| ("log", topic));
-        Some(Relation { oid, schema, name: name.into(), is_view, columns: columns.collect::<Option<_>>()?, key: None })
+        let qualified = name.split_once('.').filter(|(schema, _)| self.tables.schemas.iter().any(|it| it == schema));
+        let (schema, name) = qualified.unwrap_or(("public", name));
+        Some(Relation {
+            oid,
+            schema: schema.into(),
+            name: name.into(),
+            is_view,
+            columns: columns.collect::<Option<_>>()?,
+            key: None,
+        })
     }
 }
 
@@ -97,11 +106,15 @@ fn key_names(table: &str, is_primary: bool) -> impl Iterator<Item = String> {
     endings.map(|ending| format!("{}{ending}", &table[..table.floor_char_boundary(63 - ending.len())]))
 }
 
+fn ledger_name(schema: &str, name: &str) -> String {
+    if schema == "public" { name.into() } else { format!("{schema}.{name}") }
+}
+
 fn own_relation(table: &fixed::Table) -> Relation {
     let columns = table.columns.iter().map(|it| (Column::new(it.name, it.kind), it.is_nullable)).collect();
     Relation {
         oid: table.oid,
-        schema: table.schema,
+        schema: table.schema.into(),
         name: table.name.into(),
         is_view: table.is_view,
         columns,
@@ -120,7 +133,7 @@ pub(super) fn oid_of(name: &str, attempt: u8) -> u32 {
 impl Relation {
     /// Its name among the ledger's tables.
     pub fn ledger_name(&self) -> String {
-        if self.schema == "public" { self.name.clone() } else { format!("{}.{}", self.schema, self.name) }
+        ledger_name(&self.schema, &self.name)
     }
 
     pub fn key_columns(&self) -> impl Iterator<Item = &Column> {
@@ -152,6 +165,6 @@ impl Relation {
     }
 
     pub fn qualified_name(&self) -> String {
-        format!("{}.{}", self.schema, quote_identifier(&self.name))
+        format!("{}.{}", quote_identifier(&self.schema), quote_identifier(&self.name))
     }
 }

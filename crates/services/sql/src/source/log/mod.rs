@@ -65,6 +65,11 @@ impl Log {
         }
     }
 
+    /// Another way to the same log.
+    pub fn unread(&self) -> Self {
+        Log::new(&self.host, &self.meta, self.snapshot.get().cloned(), self.skips_expired)
+    }
+
     pub fn was_read(&self) -> bool {
         self.client.get().is_some()
     }

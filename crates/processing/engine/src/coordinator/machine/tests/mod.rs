@@ -108,7 +108,7 @@ impl Harness {
     }
 
     fn join(&mut self, worker: u64) -> Vec<String> {
-        let node = NodeId { machine: format!("m{worker}"), role: Role::Worker, index: 0 };
+        let node = NodeId { machine: format!("m{worker}"), role: Role::Worker, index: 0, job: Default::default() };
         let address = Address::new(&node.machine, 1);
         self.handle(Event::Joined(Member { session: SessionId(worker), zone: format!("z{worker}"), node, address }))
     }

@@ -16,7 +16,7 @@ pub(super) fn rows(catalog: &Catalog, table: &str) -> Vec<Row> {
     let all = || catalog.relations().iter();
     let tables = || all().filter(|it| !it.is_view);
     let keyed = || all().filter_map(|it| Some((it, it.key.as_ref()?)));
-    let namespace = |it: &Relation| catalog.schema(it.schema).expect("every relation is in a schema").1;
+    let namespace = |it: &Relation| catalog.schema(&it.schema).expect("every relation is in a schema").1;
     let roles = || catalog.roles().into_iter();
     match table {
         "pg_namespace" => {

@@ -62,7 +62,7 @@ fn two_jobs() -> (Fixture, JobId) {
     let mut fixture = Fixture::new(3, 3);
     fixture.catalog.plan.version = ClusterVersion::THIRD;
     run(&mut fixture, JobId::FIRST, 2, ColumnType::BigInt);
-    let (before, second) = (encode(fixture.catalog.jobs.first()), fixture.catalog.jobs.add());
+    let (before, second) = (encode(fixture.catalog.jobs.first()), fixture.catalog.jobs.add(JobSlot::default()));
     run(&mut fixture, second, 5, ColumnType::Text);
     assert_eq!(encode(fixture.catalog.jobs.first()), before, "the second job has changed the first");
     (fixture, second)
@@ -104,10 +104,12 @@ fn only_a_later_job_has_an_envelope_and_that_waits_for_the_third_version() {
 #[test]
 fn a_restore_fences_every_job_and_gives_out_no_id_of_the_lost_history() {
     let (mut fixture, _) = two_jobs();
-    let lost = fixture.catalog.clone().jobs.add();
+    let lost = fixture.catalog.clone().jobs.add(JobSlot::default());
     let (runs, folders) = (VoterRuns(vec![1, 2, 3]), Default::default());
     fixture.change(Change::Reincarnate(Reincarnation { succession: Succession::AfterLoss, runs, folders }));
     let Catalog { jobs, incarnations, .. } = &mut fixture.catalog;
     assert!(jobs.slots().all(|slot| slot.job.generation == incarnations.first_generation()));
-    assert!(jobs.add() > lost);
+    assert!(jobs.add(JobSlot::default()) > lost);
 }
+
+mod added;

@@ -1,0 +1,203 @@
+//! Jobs beside the first, as docs/several-jobs.md has them.
+
+use std::path::Path;
+
+use serde_json::Value;
+use tempfile::TempDir;
+
+use crate::command::{WEIR, fail};
+use crate::sql_jobs::HELPERS;
+use crate::tutorial::shell::Shell;
+
+const MORE_HELPERS: &str = r#"
+becomes() { for try in {1..600}; do [[ $(eval "$2" 2>&1) == $1 ]] && return; sleep 0.2; done; eval "$2" >&2; false; }
+add() { local name=$1 file=$2; shift 2; weir job add --dir data $name --job $file --interval 500ms "$@"; }
+view() { echo "CREATE SOURCE $1 WITH (topic = '$2', repeats = 'allow'); CREATE MATERIALIZED VIEW $3;"; }
+"#;
+
+struct Site {
+    shell: Shell,
+    dir: TempDir,
+}
+
+impl Site {
+    fn start(arguments: &str) -> Site {
+        let dir = tempfile::tempdir().unwrap();
+        let mut site = Site { shell: Shell::start(dir.path(), dir.path(), &dir.path().join("data")), dir };
+        site.run(&format!("{HELPERS}{MORE_HELPERS}weir up --dir data --interval 500ms --partitions 3 {arguments}"));
+        site.run("connect");
+        site
+    }
+
+    fn run(&mut self, commands: &str) -> String {
+        self.shell.run(&format!("{commands}\n")).trim().to_owned()
+    }
+
+    fn json(&mut self, command: &str) -> Value {
+        serde_json::from_str(&self.run(command)).unwrap()
+    }
+
+    fn ask(&mut self, sql: &str) -> String {
+        self.run(&format!("ask \"{sql}\""))
+    }
+
+    /// Waits until the answer fits the shell's `pattern`.
+    fn answers(&mut self, sql: &str, pattern: &str) {
+        self.run(&format!("sql=\"{sql}\"; becomes '{pattern}' 'ask \"$sql\"'"));
+    }
+
+    fn lists(&mut self, pattern: &str) {
+        self.run(&format!("becomes '{pattern}' 'weir job list --dir data'"));
+    }
+
+    fn refuses(&self, command: &str, message: &str) {
+        fail(&self.dir, &format!("{command} --dir data"), message);
+    }
+
+    /// Those of the first job, with their causes.
+    fn recoveries(&mut self) -> Value {
+        let console = self.json("weir status --dir data --json")["console"].take();
+        self.json(&format!("curl -sf {}/api/overview", console.as_str().unwrap().trim_end_matches('/')))["recoveries"]
+            .take()
+    }
+
+    fn signal(&mut self, signal: &str, job: &str) -> String {
+        let status = self.json("weir status --dir data --json");
+        let of_job = status["processes"].as_array().unwrap().iter().filter(|process| process["job"] == job);
+        let pids = Vec::from_iter(of_job.map(|process| process["pid"].to_string())).join(" ");
+        self.run(&format!("kill -{signal} {pids}"));
+        pids
+    }
+}
+
+#[test]
+fn billing_is_right_and_has_no_recovery_beside_jobs_that_backfill_hang_fail_and_are_removed() {
+    let mut site = Site::start("--machines 3");
+    site.run(
+        "weir load --dir data --meters 2000 --seconds 60 > load.txt & LOAD=$!
+        view 'readings (meter int8)' readings 'seen AS SELECT meter, count(*) AS n FROM readings GROUP BY meter' > theft.sql
+        view 'readings (meter int8)' readings 'bad AS SELECT sum(1 / (meter - meter)) AS n FROM readings' > broken.sql",
+    );
+    site.answers("SELECT sum(next_offset) > 10000 FROM epoch_offsets WHERE topic = 'readings'", "t");
+    let before = site.recoveries();
+    assert!(before.is_array());
+
+    site.run("add theft theft.sql --workers 2; add broken broken.sql || true; add stuck theft.sql");
+    site.lists("*broken*division by zero*");
+    site.answers("SELECT * FROM broken.bad", "*division by zero*");
+
+    // Each of its processes hangs, and then each of another job's dies.
+    let stuck = site.signal("STOP", "stuck");
+    site.lists("*stuck*not committing*");
+    site.signal("KILL", "theft");
+    let epoch: u64 = site.ask("SELECT max(epoch) FROM epochs").parse().unwrap();
+    site.answers(&format!("SELECT max(epoch) > {epoch} + 10 FROM epochs"), "t");
+    site.run("weir job remove --dir data stuck --delete");
+    site.run(&format!("becomes '' 'ps -o pid= -p \"{stuck}\"'"));
+
+    site.refuses("job remove theft", "add --delete");
+    let old: u64 = site.ask("SELECT max(epoch) FROM theft.epochs").parse().unwrap();
+    site.run("weir job remove --dir data theft --delete");
+    site.answers("SELECT * FROM theft.seen", "*does not exist*");
+    site.run("add theft theft.sql");
+    assert_eq!(site.ask(&format!("SELECT min(epoch) > {old} FROM theft.epochs")), "t");
+
+    assert!(site.run("wait $LOAD; weir verify --dir data").starts_with("Every bill is right"));
+    let judged = "(SELECT sum(n) FROM theft.seen) + (SELECT count(*) FROM theft.rejects)";
+    site.answers(&format!("SELECT {judged} = (SELECT count(*) FROM log.readings)"), "t");
+    assert_eq!(site.recoveries(), before);
+}
+
+/// A cluster whose first job sums `sales`, and whose job `big` counts them.
+fn shop() -> Site {
+    let scripts = tempfile::tempdir().unwrap();
+    let first = scripts.path().join("first.sql");
+    let job = "CREATE SOURCE sales (shop int8, cents int8) WITH (topic = 'sales');
+        CREATE MATERIALIZED VIEW totals AS SELECT shop, sum(cents) AS n FROM sales GROUP BY shop;";
+    std::fs::write(&first, job).unwrap();
+    let mut site = Site::start(&format!("--machines 3 --job {}", first.display()));
+    site.run(
+        r#"sell() { seq $1 | sed 's/.*/1|{"shop": 1, "cents": 5}/' | send sales; }
+        view 'sales (shop int8)' sales 'totals AS SELECT shop, count(*) AS n FROM sales GROUP BY shop' > big.sql
+        sell 10; add big big.sql"#,
+    );
+    site.answers(BOTH, "50|10");
+    site
+}
+
+const BOTH: &str = "SELECT mine.n, its.n FROM totals mine JOIN big.totals its USING (shop)";
+
+#[test]
+fn each_job_is_a_schema_with_epochs_of_its_own() {
+    let mut site = shop();
+    site.run("weir epoch keep --dir data early; weir epoch keep --dir data --name big early; sell 10");
+    site.answers(BOTH, "100|20");
+    assert_eq!(site.ask("SET search_path = big, public; SELECT n FROM totals"), "20");
+    assert_eq!(site.ask("SELECT n FROM big.totals WHERE shop = 1"), "20");
+    assert_eq!(site.ask("SELECT max(n) FROM big.totals_changes"), "20");
+    assert_eq!(site.ask("SELECT DISTINCT topic FROM big.weir_view_sources"), "sales");
+    let schemas = "SELECT table_schema FROM information_schema.tables WHERE table_name = 'totals' ORDER BY 1";
+    assert_eq!(site.ask(schemas), "big\npublic");
+    assert!(site.ask(r"\d big.totals").contains("shop|bigint"));
+    assert!(site.run(r#"pg_dump "$LEDGER" -t big.totals"#).contains("COPY big.totals"));
+
+    let at = |epochs: &str| format!("SET weir.epoch = '{epochs}'; {BOTH}");
+    assert_eq!(site.ask(&at("big:early")), "100|10");
+    assert_eq!(site.ask(&at("early, big:early")), "50|10");
+    assert!(site.ask(&at("early")).contains("ERROR"));
+    assert!(site.ask(&at("small:3")).contains("there is none"));
+
+    site.refuses("job remove big --delete", "named epoch");
+    site.run("weir epoch drop --dir data --name big early");
+
+    // A transaction goes on reading a job that is removed meanwhile.
+    let script = r#"psql "$LEDGER" -Atq -c 'BEGIN ISOLATION LEVEL REPEATABLE READ' -c 'SELECT count(*) FROM big.totals' \
+        -c '\! weir job remove --dir data big --delete > /dev/null; sleep 3' -c 'SELECT n FROM big.totals'"#;
+    assert_eq!(site.run(script), "1\n20");
+    site.answers(schemas, "public");
+}
+
+#[test]
+fn an_added_job_is_changed_backed_up_and_restored() {
+    let mut site = shop();
+    let before = site.recoveries();
+    site.refuses("job add big --job big.sql", "big");
+    site.refuses("job add public --job big.sql", "public");
+    site.refuses("upgrade --name small --job big.sql", "small");
+    site.run(
+        r#"echo "CREATE SINK counts FROM totals WITH (topic = 'counts');" >> big.sql
+        weir upgrade --dir data --name big --job big.sql; weir rescale --dir data --name big --workers 2
+        weir savepoint take --dir data --name big before; sell 10"#,
+    );
+    site.refuses("job add second --job big.sql", "counts");
+    let echo = Path::new(WEIR).with_file_name("examples/echo");
+    site.run(&format!("cp {} echo; add copy echo; rm echo big.sql; echo '1|one' | send in", echo.display()));
+    let last = |topic: &str| format!(r#"kcat -b "$KAFKA" -C -t {topic} -eq | sort | tail -1"#);
+    site.run(&format!("becomes '*20*' '{}'; becomes one '{}'", last("counts"), last("out")));
+    assert!(!site.run("weir savepoint list --dir data").contains("before"));
+    assert_eq!(site.recoveries(), before);
+
+    site.run(
+        "weir backup --dir data --to backup; weir down --dir data; rm -r data
+        weir restore --dir data --from backup --machines 2; connect; sell 10; echo '1|two' | send in",
+    );
+    site.answers(BOTH, "150|30");
+    site.run(&format!("becomes '*30*' '{}'; becomes two '{}'", last("counts"), last("out")));
+    assert!(site.run("weir savepoint list --dir data --name big").contains("before"));
+}
+
+#[test]
+fn a_job_that_outgrows_its_budget_stops_and_goes_on_once_that_is_raised() {
+    let mut site = shop();
+    site.run(
+        r#"view 'notes (id int8, words text)' notes 'kept AS SELECT id, max(words) AS words FROM notes GROUP BY id' > notes.sql
+        add notes notes.sql --disk-mib 2
+        write() { head -c 6000000 /dev/urandom | base64 -w 1000 | awk '{ print NR "|{\"id\": " NR ", \"words\": \"" $0 "\"}" }' | send notes; }
+        write"#,
+    );
+    site.lists("*notes*has stopped*");
+    site.run("sell 10; echo '0|{\"id\": 0}' | send notes");
+    site.answers(BOTH, "100|20");
+    site.run("weir job set --dir data notes --disk-mib 1000");
+    site.answers("SELECT count(*) FROM notes.kept", "8001");
+}

@@ -1,0 +1,125 @@
+//! `weir job`, as any machine carries it out.
+
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+use anyhow::{Context, Result, ensure};
+use serde::{Deserialize, Serialize};
+use weir_catalog::intents::Intent;
+use weir_catalog::jobs::{ChangeJob, DraftJob, JobSettings, ListJobs, Refusal, RemoveJob};
+use weir_catalog::plan::{Plan, ReadPlan};
+use weir_runtime::version::ClusterVersion;
+
+use crate::job::{JobSite, Upgrade, Upgraded, query};
+use crate::machine::Site;
+pub use crate::status::jobs::{JobState, JobStatus};
+use crate::{Config, Settings};
+
+/// Where a machine lists the added jobs.
+pub const PATH: &str = "/api/jobs";
+const MIB: u64 = 1 << 20;
+
+/// The settings of an added job that an operator has given. The others stay as they are, or get their defaults.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+#[allow(missing_docs, reason = "each is that of `JobSettings`")]
+pub struct Options {
+    pub workers: Option<u16>,
+    #[serde(with = "humantime_serde")]
+    pub interval: Option<Duration>,
+    pub worker_memory_mib: Option<u64>,
+    pub disk_mib: Option<u64>,
+    /// In each second.
+    pub read_mib: Option<u64>,
+    pub machines: Option<BTreeSet<String>>,
+}
+
+impl Options {
+    fn applied_to(self, old: JobSettings) -> Result<JobSettings> {
+        ensure!(self.disk_mib != Some(0) && self.read_mib != Some(0), "a budget must be at least 1 MiB");
+        let bytes = |mib: Option<u64>, old| mib.map_or(old, |mib| mib.saturating_mul(MIB));
+        let new = JobSettings {
+            workers: self.workers.unwrap_or(old.workers),
+            interval: self.interval.unwrap_or(old.interval),
+            worker_memory_bytes: bytes(self.worker_memory_mib, old.worker_memory_bytes),
+            disk_bytes: bytes(self.disk_mib, old.disk_bytes),
+            read_rate: bytes(self.read_mib, old.read_rate),
+            machines: self.machines.unwrap_or(old.machines),
+        };
+        let worker_memory_mib = new.worker_memory_bytes / MIB;
+        Settings { interval: new.interval, worker_memory_mib, ..Settings::default() }.check().map(|()| new)
+    }
+}
+
+/// What `weir job add` asks for.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Add {
+    /// The job's name.
+    pub name: String,
+    /// Its first program.
+    pub program: Upgrade,
+    /// How it runs.
+    #[serde(default)]
+    pub options: Options,
+}
+
+/// Checks the program in an empty job, starts that, and waits until it has completed a checkpoint.
+pub async fn add(site: &Site, intent: Option<Intent>, Add { name, program, options }: Add) -> Result<Upgraded> {
+    let plan = query(site, ReadPlan).await?;
+    let draft = async {
+        ensure!(plan.version >= ClusterVersion::THIRD, "a second job needs `weir raise-version` first");
+        check_systems(&site.config().following(&plan))?;
+        Ok(DraftJob { name, settings: options.applied_to(JobSettings::default())? })
+    };
+    let draft = draft.await.context("nothing was changed")?;
+    let drafted = site.for_operator(intent, async |meta| meta.execute(draft).await.context("nothing was changed"));
+    crate::job::upgrade(site.job(drafted.await?), intent, program).await
+}
+
+/// Two jobs would share one group in Kafka, or one set of tables in PostgreSQL.
+fn check_systems(config: &Config) -> Result<()> {
+    ensure!(
+        config.connections.kafka.is_none() && config.connections.postgres.is_none(),
+        "several jobs need Weir's own log and ledger, and cannot run with [kafka] or [postgres]"
+    );
+    Ok(())
+}
+
+/// Fails if the added jobs of `plan` could not go on from the `old` outside systems to the `new`.
+pub(crate) fn check_new_systems(plan: &Plan, old: &Config, new: &Config) -> Result<()> {
+    if plan.jobs.is_empty() {
+        return Ok(());
+    }
+    let folder = |config: &Config| config.connections.s3.clone().map(|it| (it.endpoint, it.bucket, it.prefix));
+    ensure!(
+        folder(old).is_none_or(|old| Some(old) == folder(new)),
+        "only the first job can be checked against another bucket: remove the others first, or restore a backup there"
+    );
+    check_systems(new)
+}
+
+/// The added jobs, oldest first.
+pub async fn list(site: &Site) -> Result<Vec<JobStatus>> {
+    if query(site, ReadPlan).await?.jobs.is_empty() {
+        return Ok(Vec::new());
+    }
+    let listed = query(site, ListJobs).await?;
+    Ok(JobStatus::gather(&site.host, &site.config(), listed, site.host.wall_clock_ms()).await)
+}
+
+/// Changes how a job runs, and starts it again if it has stopped.
+pub async fn set(site: JobSite<'_>, intent: Option<Intent>, options: Options) -> Result<()> {
+    let change = async |meta: &weir_meta::Meta| {
+        let old = weir_engine::stored::job_settings(meta).await.ok_or(Refusal::FirstJob)?;
+        Ok(meta.execute(ChangeJob(options.applied_to(old)?)).await?)
+    };
+    site.for_operator(intent, async |meta| anyhow::Result::<()>::context(change(meta).await, "nothing was changed"))
+        .await
+}
+
+/// Has a job deleted, once it has committed what it has decided.
+pub async fn remove(site: JobSite<'_>, intent: Option<Intent>, abandons_output: bool) -> Result<()> {
+    let remove = RemoveJob { abandons_output };
+    site.for_operator(intent, async |meta| meta.execute(remove).await.context("nothing was changed")).await
+}
