@@ -5,13 +5,14 @@ use std::rc::Rc;
 use std::sync::Arc;
 
 use bytes::Buf;
+use datafusion::arrow::array::{ArrayRef, RecordBatch};
 use tokio::sync::Mutex;
 
 use crate::backend::Running;
 use crate::cache::Answer;
 use crate::engine::{Event, Rows};
 use crate::error::{Result, SqlError, SqlState};
-use crate::values::{Column, Format, Numbers, reformat};
+use crate::values::{Column, Format, Numbers, RowEncoder, reformat};
 use crate::variables::Assignment;
 
 /// Dropping a cursor stops its query.
@@ -65,6 +66,15 @@ impl Cursor {
 
     pub fn over(answer: Answer) -> Self {
         Self::new(answer.columns, answer.rows, Rest::Nothing)
+    }
+
+    /// One row with the only value of `array`.
+    pub fn of_value(column: Column, array: ArrayRef, formats: &[Format]) -> Result<Self> {
+        let (batch, columns) = (RecordBatch::try_from_iter([(&column.name, array)])?, [column]);
+        let mut message = Vec::new();
+        RowEncoder::new(&batch, &columns, formats, None)?.put(&mut message, 0);
+        let rows = Rows { messages: message.into(), count: 1, ..Rows::default() };
+        Ok(Self::over(Answer { columns: columns.into(), rows }))
     }
 
     /// Waits until the query is planned. `remember` gets the answer if it is repeatable and comes in one piece.

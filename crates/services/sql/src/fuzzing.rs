@@ -9,7 +9,7 @@ use weir_dialect::{Items, from_text};
 use crate::protocol::{Incoming, Opening, initial_variables, read_greeting};
 use crate::session::Session;
 use crate::statement::Statement;
-use crate::values::{Format, Parameter};
+use crate::values::{Class, Format, Parameter};
 use crate::variables::Variables;
 
 /// Reads the body of a connection's first message, and of the first that a client sends in SCRAM.
@@ -46,6 +46,7 @@ pub fn parameter(type_id: u32, value: &[u8]) {
         if let Ok(array) = Items::parse(text) {
             assert_eq!(Items::parse(&array.to_string()), Ok(array));
         }
+        drop(Class::Time.read(text, None));
         drop(from_text(&(Arc::new(StringArray::from(vec![text])) as _), weir_dialect::Type::Jsonb));
     }
 }

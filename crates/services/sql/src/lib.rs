@@ -3,7 +3,8 @@
 //! The work is split between two kinds of process:
 //!
 //! - The node runs the connections (`protocol`, `session`), asks the catalog for the newest epoch before each statement
-//!   (`source`), and fetches bytes from the stores. It answers repeated small queries itself (`cache`).
+//!   (`source`), and fetches bytes from the stores. It answers look-ups by key (`source::lookup`) and repeated small
+//!   queries (`cache`) itself.
 //! - Its children (`backend`) parse, plan, decode, compute and encode rows (`engine`, `values`), one query at a time
 //!   each. So no query, however heavy, holds up the node's heartbeats or takes its memory.
 //!
@@ -51,6 +52,7 @@ use crate::source::Source;
 pub async fn serve(host: Host, meta: Meta, store: Store, settings: Settings) -> io::Result<Infallible> {
     let listener = protocol::listen(settings.listen)?;
     let reader = Reader::new(host.clone(), meta.clone(), store);
+    reader.keep_for_lookups(settings.lookup_bytes);
     let source = Source::new(host.clone(), meta, reader.clone());
     let threads = tokio::runtime::Handle::current();
     let offload: Offload = Arc::new(move |work| drop(threads.spawn_blocking(work)));
@@ -64,7 +66,7 @@ pub async fn serve(host: Host, meta: Meta, store: Store, settings: Settings) -> 
 pub struct Settings {
     /// The address for PostgreSQL clients.
     pub listen: SocketAddr,
-    /// Further clients are refused, unless the cluster is secured and their user has only a few.
+    /// Further clients are refused, unless the cluster is secured and their user has only a few. So they are if files run short.
     pub max_connections: usize,
     /// A program that calls [`run_backend`] when it is started with `backend`, and an option for each of the [`Limits`].
     pub backend_program: PathBuf,
@@ -74,6 +76,8 @@ pub struct Settings {
     pub memory_bytes: usize,
     /// The part of that which one query may take.
     pub memory_bytes_per_query: usize,
+    /// The memory of the files that are kept decoded for look-ups.
+    pub lookup_bytes: usize,
     /// The most that one query's temporary files may hold. It never gets more than a quarter of the free space.
     pub disk_bytes_per_query: u64,
     /// How much of the disk all queries together leave free.
@@ -91,12 +95,13 @@ impl Settings {
     pub fn new(listen: SocketAddr) -> Self {
         Self {
             listen,
-            max_connections: 200,
+            max_connections: 10_000,
             // This stays the running program, even if its file is replaced.
             backend_program: "/proc/self/exe".into(),
             query_threads: std::thread::available_parallelism().map_or(2, usize::from).clamp(2, 8),
             memory_bytes: 2 << 30,
             memory_bytes_per_query: 1 << 30,
+            lookup_bytes: 512 << 20,
             disk_bytes_per_query: u64::MAX,
             spared_disk_bytes: 0,
             folder: ".".into(),

@@ -10,9 +10,10 @@ use crate::backend::{Pool, Running, Work};
 use crate::cache::Cache;
 use crate::cursor::Cursor;
 use crate::engine::{Description, Event, Request};
-use crate::error::Result;
-use crate::quota::Quota;
-use crate::source::{Source, View};
+use crate::error::{Result, SqlState};
+use crate::quota::{Quota, charged};
+use crate::source::{Contents, Plan, Plans, Source, View};
+use crate::statement::Select;
 
 pub(crate) struct Node {
     pub host: Host,
@@ -21,6 +22,7 @@ pub(crate) struct Node {
     backends: Rc<Pool>,
     _watchdog: Task,
     cache: Rc<RefCell<Cache>>,
+    plans: Plans,
 }
 
 impl Node {
@@ -28,11 +30,11 @@ impl Node {
         let backends = Rc::new(Pool::new(settings.clone()));
         let watched = backends.clone();
         let watchdog = host.spawn(async move { watched.watch().await });
-        Self { host, source, settings, backends, _watchdog: watchdog, cache: Rc::default() }
+        Self { host, source, settings, backends, _watchdog: watchdog, cache: Rc::default(), plans: Plans::default() }
     }
 
     /// Starts to answer `request` from `view`.
-    pub async fn open(&self, request: Request, view: View, quota: Rc<Quota>) -> Result<Cursor> {
+    pub async fn open(&self, request: Request, view: Rc<View>, quota: Rc<Quota>) -> Result<Cursor> {
         let (cache, version) = (self.cache.clone(), view.version());
         if let Some(answer) = cache.borrow().get(&version, &request) {
             return Ok(Cursor::over(answer));
@@ -43,8 +45,42 @@ impl Node {
         Cursor::follow(running, remember).await
     }
 
+    /// Answers `request` without a backend, if it is a look-up that allows that.
+    pub async fn look_up(
+        &self,
+        select: &Select,
+        request: &Request,
+        view: &Rc<View>,
+        quota: &Rc<Quota>,
+    ) -> Result<Option<Cursor>> {
+        let contents = view.contents();
+        let Some(plan) = self.plan(select, request, view, &contents, quota).await? else { return Ok(None) };
+        let Some(mut answer) = plan.run(select, request, view, &contents).await? else { return Ok(None) };
+        let reservation = quota.reserve_answer(answer.rows.messages.len())?;
+        if reservation.num_permits() > 0 {
+            answer.rows.messages = charged(answer.rows.messages, reservation);
+        }
+        Ok(Some(Cursor::over(answer)))
+    }
+
+    /// `None` if it is no look-up, or is wrong. The general path then says how.
+    pub async fn plan(
+        &self,
+        select: &Select,
+        request: &Request,
+        view: &Rc<View>,
+        contents: &Contents,
+        quota: &Rc<Quota>,
+    ) -> Result<Option<Rc<Plan>>> {
+        let describe = async || self.describe(request.clone(), view.clone(), quota.clone()).await;
+        match self.plans.find(select, request, contents, describe).await {
+            Err(error) if error.state != SqlState::TOO_MANY_QUERIES => Ok(None),
+            outcome => outcome,
+        }
+    }
+
     /// The types that a statement takes and gives.
-    pub async fn describe(&self, request: Request, view: View, quota: Rc<Quota>) -> Result<Description> {
+    pub async fn describe(&self, request: Request, view: Rc<View>, quota: Rc<Quota>) -> Result<Description> {
         let work = Work::Describe(request);
         match Running::start(&self.host, self.backends.clone(), work, view, quota).next().await? {
             Event::Described(description) => Ok(description),

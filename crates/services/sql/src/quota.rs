@@ -19,6 +19,10 @@ const QUERIES_AT_FULL_PRIORITY: usize = 4;
 const QUEUE_PATIENCE: Duration = Duration::from_secs(30);
 /// Each is of a few megabytes.
 const READS_AT_ONCE: usize = 32;
+/// Each is of up to a megabyte, and counts until it has been handled.
+const LONG_MESSAGES: usize = 200;
+/// Small answers reach even a user whose quota is used up, and cost it nothing while they are in the cache.
+const FREE_ANSWER_BYTES: usize = 32 << 10;
 
 pub(crate) struct Quota {
     bytes: Arc<Semaphore>,
@@ -26,6 +30,7 @@ pub(crate) struct Quota {
     running_queries: Semaphore,
     reads: Semaphore,
     tokenizer: Arc<Semaphore>,
+    long_messages: Arc<Semaphore>,
 }
 
 /// Bytes that count against a quota until this is dropped.
@@ -46,6 +51,7 @@ impl Quota {
             running_queries: Semaphore::new(QUERIES_AT_ONCE),
             reads: Semaphore::new(READS_AT_ONCE),
             tokenizer: Arc::new(Semaphore::new(1)),
+            long_messages: Arc::new(Semaphore::new(LONG_MESSAGES)),
         }
     }
 
@@ -55,6 +61,16 @@ impl Quota {
             let kept = "prepared statements, portals, savepoints and unread rows";
             SqlState::OUT_OF_MEMORY.error(format!("one user's {kept} may take {} MiB; close some", KEPT_BYTES >> 20))
         })
+    }
+
+    /// For rows of so many `bytes`.
+    pub fn reserve_answer(&self, bytes: usize) -> Result<Reservation> {
+        self.reserve(bytes.saturating_sub(FREE_ANSWER_BYTES))
+    }
+
+    /// Waits until the user may send another long message.
+    pub async fn long_message_turn(&self) -> OwnedSemaphorePermit {
+        self.long_messages.clone().acquire_owned().await.expect(NEVER_CLOSED)
     }
 
     /// Waits until the user may start another query.

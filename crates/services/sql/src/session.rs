@@ -119,7 +119,7 @@ impl Session {
         if let Some(Block { held: held @ None, .. }) = &mut self.block {
             let epoch = self.scope.current.epochs();
             // In this order, the topics have all that the epoch covers.
-            let snapshot = Rc::new(source.snapshot(&epoch).await?);
+            let snapshot = source.snapshot(&epoch).await?;
             *held = Some(Held { snapshot, log: Rc::new(source.log_snapshot().await?), epoch });
         }
         let view = self.preview(source, visitor).await?;
@@ -133,7 +133,7 @@ impl Session {
         let (snapshot, log) = match self.held() {
             Some(held) if held.epoch == settings.epochs() => (held.snapshot.clone(), Some(held.log.clone())),
             Some(_) => return Err(epoch_is_held()),
-            None => (Rc::new(source.snapshot(&settings.epochs()).await?), None),
+            None => (source.snapshot(&settings.epochs()).await?, None),
         };
         source.view(visitor, snapshot, log, settings, self.now.unwrap_or_else(SystemTime::now)).await
     }

@@ -1,7 +1,7 @@
 //! A connection's settings: what `SET` and `SHOW` act on.
 
 use std::collections::BTreeMap;
-use std::sync::Arc;
+use std::sync::{Arc, LazyLock};
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
@@ -211,7 +211,8 @@ impl Variables {
     }
 
     pub fn search_path(&self) -> &str {
-        self.get(SEARCH_PATH).expect("it is known")
+        static DEFAULT: LazyLock<&str> = LazyLock::new(|| known(SEARCH_PATH).expect("it is known").1);
+        self.0.get(SEARCH_PATH).map_or(*DEFAULT, String::as_str)
     }
 
     /// The settings on which the meaning of a query's text depends.

@@ -19,7 +19,9 @@ fn openings() {
 /// An input is a message's type, and its body.
 #[test]
 fn messages() {
-    let seeds: [&[u8]; 10] = [
+    let seeds: [&[u8]; 12] = [
+        b"QSELECT t.*, a AS b FROM s.t t WHERE (a IN (1, '2'::int)) AND b = ANY($1::text[]) AND c BETWEEN -1 AND $2 ORDER BY c DESC LIMIT 1\0",
+        b"QSELECT weir.wait_for('a', $1::int, 2) AS e; SELECT a FROM t WHERE a = ANY(ARRAY[1, 2]) AND b < 3\0",
         b"QCOPY (SELECT 1) TO STDOUT (FORMAT csv, HEADER, FORCE_QUOTE (a), NULL 'x'); COPY a.b (c) TO STDOUT CSV QUOTE AS '|'\0",
         b"QPREPARE p (int[]) AS TABLE a; EXECUTE p (ARRAY[1, 2]); DECLARE c BINARY CURSOR WITH HOLD FOR VALUES (1); FETCH 2 c\0",
         b"QSET search_path = a, \"b,c\"; SET TIME ZONE INTERVAL '-01:30'; SET a.b = -1; CREATE TEMP VIEW v (a) AS SELECT 1\0",

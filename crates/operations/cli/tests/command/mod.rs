@@ -22,3 +22,10 @@ pub fn fail(dir: impl AsRef<Path>, arguments: &str, message: &str) {
 fn weir(dir: &Path, arguments: &str) -> Output {
     Command::new(WEIR).current_dir(dir).args(arguments.split_whitespace()).output().unwrap()
 }
+
+/// Lowers the limit on open files of the ledger node with this process id.
+pub fn leave_files_for_200_clients(node: u32) {
+    use rustix::process::{Pid, Resource, Rlimit, prlimit};
+    let files = Some(2500 + 200);
+    prlimit(Pid::from_raw(node as i32), Resource::Nofile, Rlimit { current: files, maximum: files }).unwrap();
+}

@@ -85,6 +85,7 @@ fn garbage_closes_only_its_connection() {
 #[test]
 fn connections_are_bounded() {
     let fixture = Fixture::small();
+    crate::command::leave_files_for_200_clients(fixture.node());
     let mut clients: Vec<_> = (0..200).map(|_| fixture.client()).collect();
     assert_eq!(Client::start(&fixture.address(0), "user\0weir\0").1.state(), "53300");
     clients[0].send('X', b"");

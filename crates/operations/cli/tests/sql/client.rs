@@ -13,7 +13,7 @@ pub struct Client {
 }
 
 /// What the server said up to its next `ReadyForQuery`.
-#[derive(Debug, Default)]
+#[derive(Clone, Debug, Default, PartialEq)]
 pub struct Answer {
     /// The type of each message.
     pub messages: String,
@@ -21,7 +21,7 @@ pub struct Answer {
     pub others: Vec<Vec<u8>>,
     /// The name, type and modifier of each column of the last result.
     pub columns: Vec<String>,
-    /// Cells are separated by `|`, and a null is `NULL`.
+    /// Cells are separated by `|`, and a null is `NULL`. One that is not UTF-8 is escaped.
     pub rows: Vec<String>,
     pub error: Option<(String, String)>,
     pub closed: bool,
@@ -172,8 +172,11 @@ fn cells(mut body: &[u8]) -> String {
     let mut cells = Vec::new();
     while let Some(length) = body.split_off(..4) {
         cells.push(match usize::try_from(i32::from_be_bytes(length.try_into().unwrap())) {
-            Ok(length) => std::str::from_utf8(body.split_off(..length).unwrap()).unwrap(),
-            Err(_) => "NULL",
+            Ok(length) => {
+                let cell = body.split_off(..length).unwrap();
+                String::from_utf8(cell.into()).unwrap_or_else(|_| cell.escape_ascii().to_string())
+            }
+            Err(_) => "NULL".into(),
         });
     }
     cells.join("|")

@@ -14,6 +14,7 @@ mod exactness;
 mod fixture;
 mod large;
 mod limits;
+mod lookups;
 mod sessions;
 mod statements;
 mod topics;

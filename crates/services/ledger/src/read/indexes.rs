@@ -47,10 +47,8 @@ impl Indexes {
                         list.push(entry);
                         continue;
                     }
-                    // A writer does not know in which epoch its files will become visible.
-                    let only_epoch = Some(entry.file.epochs).filter(|epochs| epochs.first == epochs.last);
                     for listed in indexes[&place(entry.file.span)].iter() {
-                        let file = File { epochs: only_epoch.unwrap_or(listed.file.epochs), ..listed.file };
+                        let file = as_listed_by(&entry.file, listed.file);
                         list.extend(wanted(&file).then(|| Listed { file, ..listed.clone() }));
                     }
                 }
@@ -76,6 +74,11 @@ impl Indexes {
         Ok(loaded)
     }
 
+    /// What the index at `span` lists.
+    pub async fn one(&self, snapshot: &Snapshot, span: Span) -> Result<Rc<[Listed]>, ReadError> {
+        Ok(self.load(snapshot, vec![span]).await?.into_values().next().expect("it was asked for"))
+    }
+
     fn remember(&self, place: Place, files: Rc<[Listed]>) {
         if self.cached_files.get() > MOST_CACHED_FILES {
             self.cached.take();
@@ -84,6 +87,11 @@ impl Indexes {
         self.cached_files.set(self.cached_files.get() + files.len());
         self.cached.borrow_mut().insert(place, files);
     }
+}
+
+/// A writer does not know in which epoch its files will become visible, so the entry of their `index` says it.
+pub(super) fn as_listed_by(index: &File, file: File) -> File {
+    File { epochs: if index.epochs.first == index.epochs.last { index.epochs } else { file.epochs }, ..file }
 }
 
 fn place(span: Span) -> Place {

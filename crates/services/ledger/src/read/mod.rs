@@ -4,6 +4,7 @@ mod chain;
 mod decoder;
 mod indexes;
 mod layers;
+mod lookup;
 mod plan;
 mod reader;
 mod relation;

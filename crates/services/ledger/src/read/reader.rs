@@ -14,6 +14,7 @@ use weir_runtime::{Host, Task};
 use weir_store::Store;
 
 use super::indexes::Indexes;
+use super::lookup;
 use super::warming::Interests;
 use super::{Snapshot, View};
 
@@ -32,6 +33,7 @@ pub(super) struct Shared {
     pub meta: Meta,
     pub store: Rc<Store>,
     pub indexes: Indexes,
+    pub lookups: lookup::Cache,
     pub interests: Interests,
     id: u64,
     pinned: Cell<Option<Version>>,
@@ -55,6 +57,7 @@ impl Reader {
             meta,
             store: Rc::new(store),
             indexes: Indexes::default(),
+            lookups: lookup::Cache::default(),
             interests: Interests::default(),
             pinned: Cell::new(None),
             latest: RefCell::default(),
@@ -68,6 +71,11 @@ impl Reader {
     /// Whether its latest view has any.
     pub(crate) fn knows_added_jobs(&self) -> bool {
         !self.0.latest.borrow().schemas.is_empty()
+    }
+
+    /// Sets how much memory the decoded files for [look-ups](Snapshot::look_up) may take. Until then they may take none.
+    pub fn keep_for_lookups(&self, bytes: usize) {
+        self.0.lookups.most_bytes.set(bytes);
     }
 
     pub(crate) fn handles(&self) -> (Host, Meta, Store) {

@@ -280,9 +280,7 @@ impl Snapshot {
             return Ok(plan_piece(selection, &[], None, &scan.slices));
         }
         let files = self.files(&table.schema, &runs, is_wanted).await?;
-        if table.schema.name != DIRECTORY && files.iter().flatten().any(|it| it.file.span.extent.is_object()) {
-            self.reader.0.interests.note(&table.schema.name, self.reader.0.host.now());
-        }
+        self.note_interest(&table.schema, files.iter().flatten());
         let layers = runs.iter().zip(files).map(|(run, files)| Layer::of(run, files));
         let has_values = |listed: &Listed| {
             let values = |column: usize| listed.chunks.get(*relation.stored.get(column)?)?.values;
@@ -326,6 +324,17 @@ impl Snapshot {
             rows.extend(decoder.decode(self.read(&spans).await?)?.to_rows());
         }
         Ok(rows)
+    }
+
+    pub(super) fn reader(&self) -> &Reader {
+        &self.reader
+    }
+
+    /// Notes that a query needs these `files`, so that their table is kept warm if it lies in a bucket.
+    pub(super) fn note_interest<'a>(&self, schema: &TableSchema, files: impl IntoIterator<Item = &'a Listed>) {
+        if schema.name != DIRECTORY && files.into_iter().any(|it| it.file.span.extent.is_object()) {
+            self.reader.0.interests.note(&schema.name, self.reader.0.host.now());
+        }
     }
 
     pub(crate) fn view(&self) -> &View {
@@ -409,7 +418,7 @@ fn added(runs: &[&Run], index: usize) -> Option<u64> {
 }
 
 /// The ranks outside which a scan wants no row, if ranks are the values of a column that it limits.
-fn wanted_ranks(schema: &TableSchema, scan: &Scan) -> Option<Bounds<u64>> {
+pub(super) fn wanted_ranks(schema: &TableSchema, scan: &Scan) -> Option<Bounds<u64>> {
     scan.ranges.iter().find(|(column, _)| *column == 1 && schema.key_columns == 2).map(|(_, values)| ranks_of(*values))
 }
 
@@ -418,7 +427,7 @@ fn has_ranks(own: Option<Bounds<u64>>, wanted: Option<Bounds<u64>>) -> bool {
 }
 
 /// The stored columns that a scan asks for.
-fn project(relation: &Relation, scan: &Scan) -> Result<Vec<usize>, ReadError> {
+pub(super) fn project(relation: &Relation, scan: &Scan) -> Result<Vec<usize>, ReadError> {
     let Some(projection) = &scan.projection else { return Ok(relation.stored.clone()) };
     let stored = projection.iter().map(|&column| relation.stored.get(column).copied());
     stored.collect::<Option<_>>().ok_or(ReadError::InvalidScan("the projection names a column that does not exist"))

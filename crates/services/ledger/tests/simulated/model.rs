@@ -96,6 +96,7 @@ async fn compare(simulation: Simulation, schemas: Vec<TableSchema>, size: Size) 
     let kept = simulation.pick(&[1, 4, 20]);
     let cluster = Cluster::start(&simulation, 3, Some(kept)).await;
     let client = cluster.client(&simulation).await;
+    client.reader.keep_for_lookups([64 << 20, 256 << 10][simulation.seed() as usize % 2]);
     let chooser = simulation.clone();
     simulation.on_crash_point(move |name, process| {
         if name.contains("-install-") && chooser.chance(0.1) {
@@ -151,6 +152,15 @@ async fn compare(simulation: Simulation, schemas: Vec<TableSchema>, size: Size) 
             .await;
     }
     assert!(simulation.times_reached("ledger-before-install-merge") > 0);
+    let newest = client.reader.snapshot().await;
+    client.reader.keep_for_lookups(64 << 20);
+    for model in models.iter().filter(|model| model.schema.is_keyed()) {
+        for change in model.changes.iter().step_by(model.changes.len() / 8 + 1) {
+            let keys = Some(vec![change.cells[0].clone()]);
+            model.check_look_up(&newest, Scan { keys, ..Scan::of(&model.schema.name) }).await;
+        }
+        assert!(simulation.times_reached("look-up-is-checked") > 0);
+    }
 }
 
 async fn write_epoch(simulation: &Simulation, client: &Client, models: &mut [Model], epochs: (u64, u64), size: Size) {
@@ -294,7 +304,31 @@ impl Model {
             self.check_range(snapshot, Scan { projection: None, ..scan.clone() }, simulation.pick(&integers), values)
                 .await;
         }
-        self.check(snapshot, scan).await;
+        self.check(snapshot, scan.clone()).await;
+        if let Some(keys) = scan.keys {
+            self.check_look_up(snapshot, Scan { keys: Some(keys), ..Scan::of(&self.schema.name) }).await;
+        }
+    }
+
+    /// First of all rows of the keys, and then of the ranges that begin or end at some of those.
+    async fn check_look_up(&self, snapshot: &Snapshot, scan: Scan) {
+        let all = self.answer(snapshot, &scan);
+        let second = |row: &Vec<Value>| if let Value::Integer(it) = row[1] { Some(it) } else { None };
+        let ends = all.iter().filter_map(second).take(2);
+        let ranges = ends.flat_map(|it| [Bounds::only(it), Bounds { first: it, last: i64::MAX }]);
+        for range in ranges.map(Some).chain([None]) {
+            let scan = Scan { ranges: Vec::from_iter(range.map(|range| (1, range))), ..scan.clone() };
+            let Some(found) = snapshot.look_up(&scan).await.unwrap() else { continue };
+            weir_runtime::faults::reached("look-up-is-checked");
+            let [found, expected] = [found.to_rows(), all.clone()].map(|mut rows| {
+                rows.retain(|row| {
+                    range.is_none_or(|range| second(row).is_some_and(|it| range.contains(Bounds::only(it))))
+                });
+                rows.sort_by(|left, right| left.partial_cmp(right).unwrap());
+                rows
+            });
+            assert!(found == expected, "wrong rows: the look-up {scan:?} at {} gave {found:?}", snapshot.epoch());
+        }
     }
 
     async fn check_count(&self, snapshot: &Snapshot, scan: Scan) {

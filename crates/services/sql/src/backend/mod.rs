@@ -35,8 +35,6 @@ const EVENTS_AHEAD: usize = 2;
 const ERRANDS_AT_ONCE: usize = 16;
 /// Rows come in pieces far smaller than this, unless one row is huge.
 const MOST_REPORT_BYTES: usize = 64 << 20;
-/// Small answers reach even a user whose quota is used up, and cost it nothing while they are in the cache.
-const FREE_REPORT_BYTES: usize = 32 << 10;
 
 /// A query under way. Dropping it stops the query.
 pub(crate) struct Running {
@@ -46,7 +44,7 @@ pub(crate) struct Running {
 }
 
 impl Running {
-    pub fn start(host: &Host, pool: Rc<Pool>, work: Work, view: View, quota: Rc<Quota>) -> Self {
+    pub fn start(host: &Host, pool: Rc<Pool>, work: Work, view: Rc<View>, quota: Rc<Quota>) -> Self {
         let (sender, events) = mpsc::channel(EVENTS_AHEAD);
         let was_repeatable = Rc::new(Cell::new(false));
         let verdict = was_repeatable.clone();
@@ -162,7 +160,7 @@ impl Query<'_> {
                 .error(format!("a row may have {} MiB", MOST_REPORT_BYTES >> 20))
                 .into());
         }
-        let reservation = self.quota.reserve(length.saturating_sub(FREE_REPORT_BYTES))?;
+        let reservation = self.quota.reserve_answer(length)?;
         let mut body = vec![0; length];
         socket.read_exact(&mut body).await?;
         Ok((message::decode(&body)?, reservation))

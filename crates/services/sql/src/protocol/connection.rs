@@ -32,6 +32,8 @@ pub(super) struct Connection {
     skipping: bool,
     /// Whether the message that is being run has several. They are then a transaction, even without `BEGIN`.
     pub has_several_statements: bool,
+    /// How many look-ups have taken the short path.
+    pub lookups: u64,
 }
 
 /// The client, and the ways in which it can cut a wait short.
@@ -54,6 +56,7 @@ impl Connection {
             named: Named::default(),
             skipping: false,
             has_several_statements: false,
+            lookups: 0,
         }
     }
 
@@ -85,7 +88,7 @@ impl Connection {
         let was_idle = wire.is_drained();
         let message = tokio::select! {
             biased;
-            message = wire.receive() => message?,
+            message = wire.receive(&self.quota) => message?,
             refusal = rights_lost(&self.link.client.caller) => return Err(wire.close(refusal).await),
         };
         self.link.check_rights().await?;
@@ -150,7 +153,7 @@ impl Connection {
                     }
                     self.send_rows(&statement, &mut cursor, usize::MAX).await?;
                 }
-                None => self.control(&statement, request).await?,
+                None => Box::pin(self.control(&statement, request)).await?,
             }
             self.link.wire.flush_if_full().await?;
         }
@@ -197,13 +200,16 @@ impl Link {
     /// Waits for `work`, unless the client cancels it, hangs up or loses its rights, or a time limit passes.
     pub async fn wait<T>(&mut self, work: impl Future<Output = Result<T>>) -> Result<T, Failure> {
         let cancelled = |cause| Err(SqlState::CANCELLED.error(format!("canceling statement due to {cause}")).into());
+        // Timers are dear, so they are set only if the work has to wait. Work that never does must still end in time.
+        let is_in_time =
+            [self.deadline, self.wire.held_until].into_iter().flatten().min().is_none_or(|end| Instant::now() < end);
         tokio::select! {
             biased;
             () = self.client.cancelled() => cancelled("user request"),
+            // It may have read what was written after the user was removed.
+            outcome = work, if is_in_time => Ok(self.check_rights().await.map(|()| outcome)??),
             () = passed(self.deadline) => cancelled("statement timeout"),
             () = passed(self.wire.held_until) => Err(self.wire.close_as_late().await.into()),
-            // It may have read what was written after the user was removed.
-            outcome = work => Ok(self.check_rights().await.map(|()| outcome)??),
             refusal = rights_lost(&self.client.caller) => Err(self.wire.close(refusal).await.into()),
             () = self.wire.hung_up() => Err(io::Error::from(io::ErrorKind::ConnectionAborted).into()),
         }

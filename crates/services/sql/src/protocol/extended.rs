@@ -48,7 +48,7 @@ impl Connection {
         if let Some(statement) =
             statement.as_ref().filter(|it| !name.is_empty() && !matches!(it, Statement::Fetch { .. }))
         {
-            (types, columns) = self.describe(statement, types).await?;
+            (types, columns) = Box::pin(self.describe(statement, types)).await?;
         }
         let shape = columns.as_deref().map(shape_of);
         let text_bytes = text_bytes + statement.as_ref().map_or(0, Statement::list_bytes);
@@ -60,7 +60,7 @@ impl Connection {
     async fn describe_statement(&mut self, name: &str) -> Result<(), Failure> {
         let prepared = self.named.statement(name)?;
         let (types, columns) = match &prepared.statement {
-            Some(statement) => self.describe(statement, prepared.types.clone()).await?,
+            Some(statement) => Box::pin(self.describe(statement, prepared.types.clone())).await?,
             None => (prepared.types.clone(), None),
         };
         prepared.check_shape(columns.as_deref().unwrap_or_default())?;
@@ -111,7 +111,7 @@ impl Connection {
         }
         portal.has_run = true;
         let Some(cursor) = portal.cursor.clone() else {
-            return self.control(statement, portal.request).await;
+            return Box::pin(self.control(statement, portal.request)).await;
         };
         let limit = usize::try_from(max_rows).ok().filter(|limit| *limit > 0).unwrap_or(usize::MAX);
         self.send_rows(statement, &mut *cursor.lock().await, limit).await?;

@@ -2,6 +2,7 @@
 
 mod cancel;
 mod connection;
+mod direct;
 mod extended;
 mod login;
 mod message;
@@ -41,7 +42,7 @@ pub(crate) fn listen(address: SocketAddr) -> io::Result<TcpListener> {
     // Accepted sockets inherit this.
     socket.set_nodelay(true)?;
     socket.bind(address)?;
-    socket.listen(1024)
+    socket.listen(4096)
 }
 
 pub(crate) async fn accept(listener: TcpListener, node: Rc<Node>) -> Infallible {

@@ -41,7 +41,7 @@ pub(super) struct Prepared {
 impl Prepared {
     /// Fails unless a client that reads by the first description would read these `columns` rightly.
     pub fn check_shape(&self, columns: &[Column]) -> Result<()> {
-        let is_query = matches!(self.statement, Some(Statement::Query(_) | Statement::Execute { .. }));
+        let is_query = matches!(self.statement, Some(Statement::Query(..) | Statement::Execute { .. }));
         match is_query && self.shape.is_some_and(|shape| shape != shape_of(columns)) {
             true => Err(SqlState::NOT_SUPPORTED.error(CHANGED_RESULT)),
             false => Ok(()),
@@ -83,7 +83,7 @@ impl Portal {
         request: &Request,
         columns: usize,
     ) -> Result<Reservation> {
-        let statement = if matches!(prepared.statement, Some(Statement::Query(_))) { 0 } else { prepared.text_bytes };
+        let statement = if matches!(prepared.statement, Some(Statement::Query(..))) { 0 } else { prepared.text_bytes };
         quota.reserve(PORTAL_OVERHEAD_BYTES + name.len() + statement + request.size() + columns * COLUMN_BYTES)
     }
 }

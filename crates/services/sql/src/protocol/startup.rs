@@ -8,6 +8,7 @@ use std::rc::Rc;
 use pgwire::messages::ProtocolVersion;
 use pgwire::messages::response::{ReadyForQuery, SslResponse, TransactionStatus};
 use pgwire::messages::startup::{Authentication, BackendKeyData, NegotiateProtocolVersion, ParameterStatus, SecretKey};
+use rustix::process::{Resource, getrlimit};
 use weir_runtime::{Credentials, Standing};
 use weir_security::{Caller, USERS_FILE, Users, Visitor};
 
@@ -21,6 +22,9 @@ use crate::variables::{DATABASE, USER, Variables};
 
 /// What each user gets even on a full node, so that none can lock out another, or the cluster's own console.
 const GUARANTEED_PLACES: usize = 20;
+/// Clients leave so many open files to the node's stores, backends and callers, unless they would get too few places.
+const OWN_FILES: usize = 2500;
+const FEWEST_PLACES: usize = 200;
 
 /// Decides who gets in.
 pub(super) struct Door {
@@ -104,7 +108,9 @@ impl Door {
             return Err(SqlState::UNKNOWN_DATABASE.error(format!("the ledger's only database is \"{DATABASE}\"")));
         }
         let variables = initial_variables(&startup.parameters)?;
-        let client = self.clients.admit(caller, visitor, secret, self.limit, GUARANTEED_PLACES.min(self.limit));
+        let files = getrlimit(Resource::Nofile).current.map_or(usize::MAX, |files| files as usize);
+        let limit = self.limit.min(files.saturating_sub(OWN_FILES).max(FEWEST_PLACES));
+        let client = self.clients.admit(caller, visitor, secret, limit, GUARANTEED_PLACES.min(limit));
         let client =
             client.ok_or_else(|| SqlState::TOO_MANY_CONNECTIONS.error("too many clients; try another node"))?;
 

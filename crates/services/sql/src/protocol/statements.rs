@@ -1,25 +1,29 @@
 //! The running of statements, whichever of the two protocols they came by.
 
 use std::collections::{BTreeSet, HashMap};
+use std::pin::pin;
 use std::rc::Rc;
 use std::sync::Arc;
 
-use datafusion::arrow::array::{RecordBatch, StringArray};
+use datafusion::arrow::array::StringArray;
 use pgwire::api::Type;
 use pgwire::messages::copy::{CopyDone, CopyOutResponse};
 use pgwire::messages::extendedquery::PortalSuspended;
 use pgwire::messages::response::{CommandComplete, TransactionStatus};
 
 use super::connection::Connection;
+use super::direct::describe_wait;
 use super::named::{Lifetime, Named, Portal, Prepared};
-use crate::cache::Answer;
 use crate::cursor::Cursor;
-use crate::engine::{Description, Request, Rows};
+use crate::engine::{Description, Request};
 use crate::error::{Failure, Result, SqlState};
 use crate::objects::{ProcessId, Profile};
 use crate::statement::{Creation, Statement};
-use crate::values::{Column, Format, Parameter, RowEncoder, texts};
+use crate::values::{Column, Format, Parameter, texts};
 use crate::variables::{Assignment, spelling};
+
+/// `SHOW` gives under this name how many look-ups the node has answered by itself on this connection.
+const LOOKUPS: &str = "weir.lookups";
 
 impl Connection {
     /// The types of the parameters, and the columns if the statement gives rows.
@@ -31,9 +35,18 @@ impl Connection {
         self.session.admit(statement)?;
         self.start_clock();
         Ok(match statement {
-            Statement::Query(query) | Statement::Declare { query, .. } | Statement::Create(Creation { query, .. }) => {
+            Statement::Query(text, Some(select)) => {
+                self.describe_look_up(text, select, types).await.map(|(types, columns)| (types, Some(columns)))?
+            }
+            Statement::WaitFor(wait) => {
+                let (types, column) = describe_wait(wait, types);
+                (types, Some(vec![column]))
+            }
+            Statement::Query(query, None)
+            | Statement::Declare { query, .. }
+            | Statement::Create(Creation { query, .. }) => {
                 let Description { parameters, columns, .. } = self.describe_query(query, types).await?;
-                (parameters, matches!(statement, Statement::Query(_)).then_some(columns))
+                (parameters, matches!(statement, Statement::Query(..)).then_some(columns))
             }
             Statement::Execute { name, .. } => {
                 let (query, own_types) = self.prepared_query(name)?;
@@ -48,7 +61,7 @@ impl Connection {
     pub async fn describe_query(&mut self, text: &Arc<str>, types: Vec<u32>) -> Result<Description, Failure> {
         let view = self.link.wait(self.session.preview(&self.node.source, self.link.client.visitor.clone())).await?;
         let request = self.request(text, Request { types, ..Request::default() });
-        self.link.wait(self.node.describe(request, view, self.quota.clone())).await
+        self.link.wait(self.node.describe(request, view.into(), self.quota.clone())).await
     }
 
     /// Starts `statement` if it is one that gives rows, and then takes the parameters out of `request`.
@@ -58,17 +71,22 @@ impl Connection {
         self.session.admit(statement)?;
         self.start_clock();
         let formats = request.formats.clone();
-        let mut taken = || std::mem::replace(request, Request { formats: formats.clone(), ..Request::default() });
+        let mut taken = || {
+            let (types, parameters) = (std::mem::take(&mut request.types), std::mem::take(&mut request.parameters));
+            Request { types, parameters, ..request.clone() }
+        };
         Ok(Some(match statement {
-            Statement::Query(text) => self.query(text, taken()).await?,
+            Statement::Query(text, Some(select)) => self.look_up(text, select, taken()).await?,
+            Statement::Query(text, None) => Box::pin(self.query(text, taken())).await?,
+            Statement::WaitFor(wait) => Box::pin(self.wait_for(wait, taken())).await?,
             Statement::Copy { query, form } => {
                 let formats = vec![form.format()];
-                self.query(query, Request { formats, copy: Some(form.clone()), ..taken() }).await?
+                Box::pin(self.query(query, Request { formats, copy: Some(form.clone()), ..taken() })).await?
             }
             Statement::Execute { name, arguments } => {
                 let (query, types) = self.prepared_query(name)?;
-                let parameters = self.evaluate(name, arguments, &types).await?;
-                self.query(&query, Request { types, parameters, ..taken() }).await?
+                let parameters = Box::pin(self.evaluate(name, arguments, &types)).await?;
+                Box::pin(self.query(&query, Request { types, parameters, ..taken() })).await?
             }
             Statement::Fetch { name, count } => self.fetch(name, *count, &formats).await?,
             Statement::Show(name) => self.show(name, &formats)?,
@@ -77,7 +95,7 @@ impl Connection {
     }
 
     /// Adds the text, and all that the session decides.
-    fn request(&self, text: &Arc<str>, request: Request) -> Request {
+    pub fn request(&self, text: &Arc<str>, request: Request) -> Request {
         let (client, session) = (&self.link.client, &self.session);
         let (variables, objects) = (session.variables().clone(), session.objects().clone());
         let profile = Profile { user: client.user.clone(), variables, objects, process: ProcessId(client.id) };
@@ -87,12 +105,12 @@ impl Connection {
     pub async fn query(&mut self, text: &Arc<str>, request: Request) -> Result<Cursor, Failure> {
         let view = self.link.wait(self.session.view(&self.node.source, self.link.client.visitor.clone())).await?;
         let request = self.request(text, request);
-        self.link.wait(self.node.open(request, view, self.quota.clone())).await
+        self.link.wait(self.node.open(request, view.into(), self.quota.clone())).await
     }
 
     fn prepared_query(&self, name: &str) -> Result<(Arc<str>, Vec<u32>)> {
         match &*self.named.statement(name)? {
-            Prepared { statement: Some(Statement::Query(text)), types, .. } => Ok((text.clone(), types.clone())),
+            Prepared { statement: Some(Statement::Query(text, _)), types, .. } => Ok((text.clone(), types.clone())),
             _ => Err(SqlState::NOT_SUPPORTED.error("EXECUTE can only run a query")),
         }
     }
@@ -121,7 +139,7 @@ impl Connection {
         };
         let is_text = |formats: &[Format]| !formats.contains(&Format::Binary);
         let other = match is_text(&request.formats) {
-            _ if !matches!(prepared.statement, Some(Statement::Query(_))) => {
+            _ if !matches!(prepared.statement, Some(Statement::Query(..))) => {
                 return Err(SqlState::NOT_SUPPORTED.error("FETCH can only read the rows of a query"));
             }
             true => (!is_text(formats)).then(|| formats.to_vec()),
@@ -133,13 +151,12 @@ impl Connection {
     }
 
     pub fn show(&self, name: &str, formats: &[Format]) -> Result<Cursor> {
-        let value = StringArray::from(vec![self.session.variables().get(name)?]);
-        let mut message = Vec::new();
-        let batch = RecordBatch::try_from_iter([(name, Arc::new(value) as _)])?;
-        let columns = [Column::new(spelling(name), weir_dialect::Type::Text.into())];
-        RowEncoder::new(&batch, &columns, formats, None)?.put(&mut message, 0);
-        let rows = Rows { messages: message.into(), count: 1, ..Rows::default() };
-        Ok(Cursor::over(Answer { columns: columns.into(), rows }))
+        let value = match name {
+            LOOKUPS => &self.lookups.to_string(),
+            _ => self.session.variables().get(name)?,
+        };
+        let column = Column::new(spelling(name), weir_dialect::Type::Text.into());
+        Cursor::of_value(column, Arc::new(StringArray::from(vec![value])), formats)
     }
 
     /// Sends up to `limit` rows, and then says whether there may be more. `COPY` sends all.
@@ -156,7 +173,7 @@ impl Connection {
         }
         let mut sent = 0;
         while sent < limit {
-            let rows = self.link.wait(cursor.next(limit - sent)).await?;
+            let rows = self.link.wait(pin!(cursor.next(limit - sent))).await?;
             for Assignment { name, value, local } in cursor.assignments.drain(..) {
                 self.session.set(&name, Some(&value), local)?;
             }
@@ -228,8 +245,12 @@ impl Connection {
             declared.extend(nulls.columns.iter().map(|column| column.kind.oid()));
         }
         let types = self.describe_query(query, declared).await?.parameters;
-        let prepared =
-            Prepared { statement: Some(Statement::Query(query.clone())), types, text_bytes: query.len(), shape: None };
+        let prepared = Prepared {
+            statement: Some(Statement::Query(query.clone(), None)),
+            types,
+            text_bytes: query.len(),
+            shape: None,
+        };
         Ok(self.named.add_statement(name.into(), prepared, &self.quota)?)
     }
 
@@ -238,7 +259,7 @@ impl Connection {
             self.require_block("DECLARE CURSOR")?;
         }
         let prepared = Prepared {
-            statement: Some(Statement::Query(query.clone())),
+            statement: Some(Statement::Query(query.clone(), None)),
             types: Vec::new(),
             text_bytes: 0,
             shape: None,

@@ -9,17 +9,21 @@ use pgwire::messages::data::{FieldDescription, RowDescription};
 use pgwire::messages::response::{ErrorResponse, SslResponse};
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
 use tokio::net::TcpStream;
+use tokio::sync::OwnedSemaphorePermit;
 use tokio::time::{Instant, timeout_at};
 use tokio_rustls::TlsAcceptor;
 use weir_runtime::{Credentials, Standing};
 
 use super::message::{Incoming, Opening};
 use crate::error::{CHANGED_RESULT, SqlError, SqlState};
+use crate::quota::Quota;
 use crate::values::{Column, Format};
 
 const MAX_MESSAGE_BYTES: usize = 1 << 20;
 const MAX_STARTUP_BYTES: usize = 10_000;
 const READ_BYTES: usize = 4096;
+/// A longer message needs one of its user's few turns, so that thousands of connections cannot each hold a megabyte.
+const SMALL_MESSAGE_BYTES: usize = 16 << 10;
 const FLUSH_BYTES: usize = 32 << 10;
 
 pub(super) struct Wire {
@@ -29,6 +33,8 @@ pub(super) struct Wire {
     hold_limit: Duration,
     /// While the client holds an epoch, when it must have let go. No wait goes beyond that.
     pub held_until: Option<Instant>,
+    /// For the long message that is being received or handled.
+    turn: Option<OwnedSemaphorePermit>,
 }
 
 /// A connection, bare or inside TLS.
@@ -38,7 +44,14 @@ impl<S: AsyncRead + AsyncWrite + Unpin> Socket for S {}
 
 impl Wire {
     pub fn new(socket: TcpStream, hold_limit: Duration) -> Self {
-        Self { socket: Box::new(socket), input: BytesMut::new(), output: BytesMut::new(), hold_limit, held_until: None }
+        Self {
+            socket: Box::new(socket),
+            input: BytesMut::new(),
+            output: BytesMut::new(),
+            hold_limit,
+            held_until: None,
+            turn: None,
+        }
     }
 
     /// Agrees to a request for TLS, and shakes hands.
@@ -68,15 +81,28 @@ impl Wire {
         self.close_if_malformed(Opening::decode(&frame[4..])).await
     }
 
-    pub async fn receive(&mut self) -> io::Result<Incoming> {
+    pub async fn receive(&mut self, quota: &Quota) -> io::Result<Incoming> {
         // A client that sends without a pause must not keep the thread.
         tokio::task::consume_budget().await;
+        let held_until = self.held_until;
         let frame = tokio::select! {
             biased;
-            () = passed(self.held_until) => return Err(self.close_as_late().await),
-            frame = self.receive_frame(1, MAX_MESSAGE_BYTES) => frame?,
+            frame = self.receive_in_turn(quota), if held_until.is_none_or(|end| Instant::now() < end) => frame?,
+            () = passed(held_until) => return Err(self.close_as_late().await),
         };
         self.close_if_malformed(Incoming::decode(frame[0], &frame[5..])).await
+    }
+
+    async fn receive_in_turn(&mut self, quota: &Quota) -> io::Result<BytesMut> {
+        if self.turn.take().is_some() {
+            // What is left would keep the long message's memory.
+            self.input = BytesMut::from(&self.input[..]);
+        }
+        self.fill(5).await?;
+        if (SMALL_MESSAGE_BYTES..=MAX_MESSAGE_BYTES).contains(&((&self.input[1..]).get_u32() as usize)) {
+            self.turn = Some(quota.long_message_turn().await);
+        }
+        self.receive_frame(1, MAX_MESSAGE_BYTES).await
     }
 
     async fn receive_frame(&mut self, length_at: usize, limit: usize) -> io::Result<BytesMut> {

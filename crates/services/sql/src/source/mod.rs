@@ -9,12 +9,15 @@ mod epochs;
 mod expiry;
 mod filters;
 mod log;
+mod lookup;
 mod patience;
 mod resolved;
 mod rights;
 mod rows;
+mod sharing;
 pub(crate) mod shown;
 mod table;
+mod waiting;
 
 use std::cell::RefCell;
 use std::fmt;
@@ -37,14 +40,18 @@ use self::added_jobs::{AddedViews, LatestViews};
 pub(crate) use self::conditions::mark_hidden_bounds;
 pub(crate) use self::epochs::{EpochChoices, FIRST_SCHEMA};
 pub(crate) use self::log::LogSnapshot;
-use self::log::{Log, Stretch};
+use self::log::{Log, LogSurvey, Stretch};
+pub(crate) use self::lookup::{Arguments, Plan, Plans};
 use self::patience::Patience;
+use self::sharing::{Latest, Rounds};
 use self::shown::ViewRelation;
 pub(crate) use self::table::{LedgerTables, table_of_topic};
+pub(crate) use self::waiting::Record;
+use self::waiting::Waiters;
 use crate::error::{Result, SqlError, SqlState};
 use crate::quota::Quota;
 use crate::variables::{EPOCH, EXPIRED_CHANGES, Variables};
-use crate::views::{Directory, HIDDEN};
+use crate::views::{DIRECTORY, Directory, HIDDEN};
 
 /// How long a statement waits to learn the newest epoch. Enough for an election.
 const HEAD_PATIENCE: Duration = Duration::from_secs(2);
@@ -52,10 +59,14 @@ const HEAD_PATIENCE: Duration = Duration::from_secs(2);
 pub(crate) struct Source {
     host: Host,
     meta: Meta,
-    reader: Reader,
+    snapshots: Rounds<Snapshot>,
+    surveys: Rounds<LogSurvey>,
     latest_added_views: LatestViews,
     /// Those of the epoch that was read last.
-    latest_views: RefCell<Option<(Epoch, Arc<Directory>)>>,
+    latest_views: Latest<Epoch, StoredViews>,
+    /// The last ones that differed. Equal ones are the same object, so that they are quick to compare.
+    distinct_views: RefCell<StoredViews>,
+    waiters: Waiters,
 }
 
 /// The job's materialized views, if the cluster has ever run a job in SQL.
@@ -90,25 +101,28 @@ pub(crate) struct Version {
 
 impl Source {
     pub fn new(host: Host, meta: Meta, reader: Reader) -> Self {
-        Self { host, meta, latest_added_views: Rc::default(), reader, latest_views: RefCell::default() }
+        let own = meta.clone();
+        let snapshots = Rounds::new(&host, HEAD_PATIENCE, async move || reader.snapshot().await);
+        let surveys = Rounds::new(&host, HEAD_PATIENCE, async move || LogSurvey::take(&own).await);
+        let (latest_added_views, latest_views, distinct_views, waiters) = Default::default();
+        Self { host, meta, snapshots, surveys, latest_added_views, latest_views, distinct_views, waiters }
     }
 
     /// The tables as of the first job's among `epochs`, or else as of the newest epoch that anybody has seen.
-    pub async fn snapshot(&self, epochs: &EpochChoices) -> Result<Snapshot> {
-        let newest = self.host.timeout(HEAD_PATIENCE, self.reader.snapshot()).await;
-        let newest = newest.map_err(|_| unavailable("confirm the newest epoch"))?;
+    pub async fn snapshot(&self, epochs: &EpochChoices) -> Result<Rc<Snapshot>> {
+        let newest = self.snapshots.answer().await.ok_or_else(|| unavailable("confirm the newest epoch"))?;
         if let Some(job) = epochs.added_jobs().find(|job| newest.schemas().iter().all(|it| it.name != *job)) {
             return Err(SqlState::INVALID_SETTING.error(format!("{EPOCH} names the job `{job}`, and there is none")));
         }
         match epochs.of(FIRST_SCHEMA) {
-            Some(choice) => choice.among(&newest),
+            Some(choice) => choice.among(&newest).map(Rc::new),
             None => Ok(newest),
         }
     }
 
     /// The topics as they are now.
     pub async fn log_snapshot(&self) -> Result<LogSnapshot> {
-        self.host.timeout(HEAD_PATIENCE, LogSnapshot::take(&self.meta)).await.map_err(|_| unavailable("reach the log"))
+        self.surveys.answer().await.map(LogSnapshot::of).ok_or_else(|| unavailable("reach the log"))
     }
 
     pub async fn view(
@@ -144,15 +158,21 @@ impl Source {
     }
 
     async fn stored_views(&self, snapshot: &Snapshot) -> Result<StoredViews> {
-        let latest = self.latest_views.borrow().clone();
-        if let Some((_, views)) = latest.filter(|(epoch, _)| *epoch == snapshot.epoch()) {
-            return Ok(Some(views));
+        if snapshot.relation(DIRECTORY).is_err() {
+            return Ok(None);
+        } else if let Some(views) = self.latest_views.known(&snapshot.epoch()) {
+            return Ok(views);
         }
-        let views = self.host.timeout(patience::MOST, Directory::read(snapshot)).await;
-        let views: StoredViews =
-            views.map_err(|_| unavailable("reach the ledger's files"))?.map_err(read_failed)?.map(Into::into);
-        self.latest_views.replace(views.clone().map(|views| (snapshot.epoch(), views)));
-        Ok(views)
+        let read = async {
+            let views = Box::pin(Directory::read(snapshot)).await?.map(Arc::new);
+            let mut distinct = self.distinct_views.borrow_mut();
+            if *distinct != views {
+                *distinct = views;
+            }
+            Ok(distinct.clone())
+        };
+        let views = Box::pin(self.host.timeout(patience::MOST, self.latest_views.get(snapshot.epoch(), read))).await;
+        views.map_err(|_| unavailable("reach the ledger's files"))?.map_err(read_failed)
     }
 }
 
@@ -253,7 +273,7 @@ impl View {
 }
 
 /// What a query must know of a [`View`] to be planned.
-#[derive(Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) struct Contents {
     rights: Rights,
     relations: Arc<[Relation]>,

@@ -1,6 +1,7 @@
 //! From a table's name to what is stored for it.
 
 use std::borrow::Cow;
+use std::sync::Arc;
 
 use weir_ledger::{Epoch, Relation};
 
@@ -32,6 +33,15 @@ impl Contents {
             problem: self.problem.clone(),
             changed_in,
         }))
+    }
+
+    /// Whether every name stands for the same in both.
+    pub(super) fn has_same_names(&self, other: &Contents) -> bool {
+        let is_shared = self.views.as_ref().map(Arc::as_ptr) == other.views.as_ref().map(Arc::as_ptr);
+        (Arc::ptr_eq(&self.relations, &other.relations) || self.relations == other.relations)
+            && (Arc::ptr_eq(&self.topics, &other.topics) || self.topics == other.topics)
+            && self.schemas.iter().map(|it| &it.name).eq(other.schemas.iter().map(|it| &it.name))
+            && (is_shared || self.views == other.views)
     }
 
     pub(super) fn table(&self, name: &str) -> Option<&Relation> {

@@ -84,6 +84,11 @@ impl Shown {
         Ok(Shown { schema: Arc::new(self.schema.project(projection)?), stored: self.stored.clone(), columns })
     }
 
+    /// The stored column that has the values of a `column`, and the one that says which are `NULL`.
+    pub fn cells_of(&self, column: usize) -> (usize, Option<usize>) {
+        self.columns[column].cells
+    }
+
     /// The stored columns that it needs, in the order in which [`Shown::batch`] takes them.
     pub fn cells(&self) -> Vec<usize> {
         self.columns.iter().flat_map(|it| [Some(it.cells.0), it.cells.1]).flatten().collect()

@@ -54,7 +54,7 @@ pub(super) fn setting(verb: &str, words: &mut Words) -> Option<Statement> {
         "show" if words.take("all") => {
             let query =
                 "SELECT name, setting, short_desc AS description FROM pg_catalog.pg_settings ORDER BY lower(name)";
-            Statement::Query(query.into())
+            Statement::Query(query.into(), None)
         }
         "show" => Statement::Show(setting_name(words)?),
         _ if words.take_any(&["transaction", "session characteristics as transaction"]).is_some() => {

@@ -4,6 +4,7 @@
 
 mod control;
 mod copy;
+mod select;
 mod temporary;
 mod words;
 
@@ -12,6 +13,7 @@ use std::sync::Arc;
 use sqlparser::dialect::PostgreSqlDialect;
 use sqlparser::tokenizer::{Location, Token, Tokenizer};
 
+pub(crate) use self::select::{Comparison, Name, Operand, Select, Source, Wait};
 pub(crate) use self::temporary::{Creation, IfPresent};
 use self::words::{Placed, Words};
 use crate::error::{Result, SqlState};
@@ -35,8 +37,10 @@ const MAX_INLINE_BYTES: usize = 4096;
 /// One statement.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub(crate) enum Statement {
-    /// Anything that is not listed below. It may turn out to write, or not to parse.
-    Query(Arc<str>),
+    /// Anything that is not listed below. It may turn out to write, or not to parse. If it may be a look-up, it
+    /// comes with its parts.
+    Query(Arc<str>, Option<Arc<Select>>),
+    WaitFor(Box<Wait>),
     Begin,
     Commit,
     Rollback,
@@ -105,6 +109,7 @@ impl Statement {
     /// What its lists take beyond their text.
     pub fn list_bytes(&self) -> usize {
         let list = match self {
+            Self::Query(text, Some(select)) => return text.len() + select.parts() * ITEM_BYTES,
             Self::Prepare { types: list, .. }
             | Self::Execute { arguments: list, .. }
             | Self::Drop { names: list, .. }
@@ -185,12 +190,18 @@ fn recognise(mut words: Words) -> Result<Statement> {
         "prepare" | "execute" | "deallocate" => control::prepared(&verb, &mut words),
         "declare" | "fetch" | "move" | "close" => control::cursor(&verb, &mut words),
         "discard" | "listen" | "unlisten" | "lock" => control::other(&verb, &mut words),
+        "select" => {
+            return Ok(match Wait::read(words)? {
+                Some(wait) => Statement::WaitFor(wait.into()),
+                None => Statement::Query(text.into(), Select::read(words).map(Arc::new)),
+            });
+        }
         "create" => temporary::create(&mut words),
         "drop" => temporary::drop(&mut words),
         "copy" => copy::copy(&mut words).transpose()?,
         _ => None,
     };
-    Ok(words.end().and(statement).unwrap_or_else(|| Statement::Query(text.into())))
+    Ok(words.end().and(statement).unwrap_or_else(|| Statement::Query(text.into(), None)))
 }
 
 /// Turns the tokenizer's lines and columns, in rising order, into byte offsets.

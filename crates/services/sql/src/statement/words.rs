@@ -23,14 +23,15 @@ pub(super) struct Placed<'a> {
 impl<'a> Words<'a> {
     /// Reads `phrase`, which is keywords and signs with spaces between them, if it comes next.
     pub fn take(&mut self, phrase: &str) -> bool {
-        let is = |(index, expected): (usize, &str)| match self.rest.get(index).map(|it| it.token) {
-            Some(Token::Word(word)) => word.quote_style.is_none() && word.value.eq_ignore_ascii_case(expected),
-            Some(sign) => sign.to_string() == expected,
-            None => false,
-        };
-        let is_next = phrase.split(' ').enumerate().all(is);
+        let mut rest = self.rest.iter();
+        let is_next = phrase.split(' ').all(|expected| match rest.next() {
+            Some(Placed { token: Token::Word(word), .. }) => {
+                word.quote_style.is_none() && word.value.eq_ignore_ascii_case(expected)
+            }
+            sign => sign.is_some_and(|sign| &self.text[sign.start..sign.end] == expected),
+        });
         if is_next {
-            self.rest = &self.rest[phrase.split(' ').count()..];
+            self.rest = rest.as_slice();
         }
         is_next
     }
@@ -48,7 +49,7 @@ impl<'a> Words<'a> {
         self.rest.is_empty().then_some(())
     }
 
-    fn read<T>(&mut self, read: impl FnOnce(&Token) -> Option<T>) -> Option<T> {
+    pub fn read<T>(&mut self, read: impl FnOnce(&Token) -> Option<T>) -> Option<T> {
         let value = read(self.rest.first()?.token)?;
         self.rest = &self.rest[1..];
         Some(value)

@@ -2,6 +2,7 @@
 //!
 //! This is not left to `arrow-pg`, whose decimals have 28 digits where the ledger's have 38.
 
+mod class;
 mod copy;
 mod decode;
 mod numeric;
@@ -15,6 +16,7 @@ use pgwire::api::Type;
 use serde::{Deserialize, Serialize};
 use weir_dialect::{Declared, TypeName};
 
+pub(crate) use self::class::Class;
 pub(crate) use self::copy::{Copy, CopyWriter, Delimited};
 pub(crate) use self::decode::{Numbers, batch, reformat, texts};
 pub(crate) use self::parameters::Parameter;

@@ -22,32 +22,33 @@ pub(crate) struct Parameter {
 impl Parameter {
     pub const NULL: Self = Self { format: Format::Text, value: None };
 
-    pub fn to_constant(&self, kind: &Type) -> Result<Expr> {
-        constant(kind, self.format, self.value.as_deref())
+    /// Its value as text, unless it is null or malformed.
+    pub fn text(&self, kind: &Type) -> Option<String> {
+        let bytes = self.value.as_deref()?;
+        match self.format {
+            Format::Text => String::from_utf8(bytes.to_vec()).ok(),
+            Format::Binary => binary_to_text(kind, bytes),
+        }
     }
-}
 
-fn constant(kind: &Type, format: Format, value: Option<&[u8]>) -> Result<Expr> {
-    let data_type = sql_type(kind)?;
-    let Some(bytes) = value else {
-        return Ok(cast(Value::Null, data_type));
-    };
-    let text = match format {
-        Format::Text => String::from_utf8(bytes.to_vec()).ok(),
-        Format::Binary => binary_to_text(kind, bytes),
-    };
-    let text = text.ok_or_else(|| invalid(kind, format))?;
-    let would_be_cut = match *kind {
-        Type::BPCHAR => text.ends_with(' '),
-        Type::NAME => text.len() > 63,
-        Type::CHAR => text.len() > 1,
-        _ => false,
-    };
-    if would_be_cut {
-        let message = format!("PostgreSQL would cut this parameter of type {kind} short; send it as text");
-        return Err(SqlState::NOT_SUPPORTED.error(message));
+    pub fn to_constant(&self, kind: &Type) -> Result<Expr> {
+        let data_type = sql_type(kind)?;
+        if self.value.is_none() {
+            return Ok(cast(Value::Null, data_type));
+        }
+        let text = self.text(kind).ok_or_else(|| invalid(kind, self.format))?;
+        let would_be_cut = match *kind {
+            Type::BPCHAR => text.ends_with(' '),
+            Type::NAME => text.len() > 63,
+            Type::CHAR => text.len() > 1,
+            _ => false,
+        };
+        if would_be_cut {
+            let message = format!("PostgreSQL would cut this parameter of type {kind} short; send it as text");
+            return Err(SqlState::NOT_SUPPORTED.error(message));
+        }
+        Ok(cast(Value::SingleQuotedString(text), data_type))
     }
-    Ok(cast(Value::SingleQuotedString(text), data_type))
 }
 
 fn cast(value: Value, data_type: DataType) -> Expr {
@@ -67,12 +68,12 @@ fn binary_to_text(kind: &Type, bytes: &[u8]) -> Option<String> {
         Type::BOOL => (u8::from_be_bytes(bytes.try_into().ok()?) != 0).to_string(),
         Type::INT2 => i16::from_be_bytes(bytes.try_into().ok()?).to_string(),
         Type::INT4 => i32::from_be_bytes(bytes.try_into().ok()?).to_string(),
+        Type::INT8 => i64::from_be_bytes(bytes.try_into().ok()?).to_string(),
         _ if let Some(element) = element_type(kind) => binary_array(bytes, &element)?.to_string(),
         Type::JSONB => String::from_utf8(bytes.strip_prefix(&[1])?.to_vec()).ok()?,
         Type::OID | Type::REGCLASS | Type::REGTYPE | Type::REGPROC | Type::REGNAMESPACE | Type::REGROLE => {
             u32::from_be_bytes(bytes.try_into().ok()?).to_string()
         }
-        Type::INT8 => i64::from_be_bytes(bytes.try_into().ok()?).to_string(),
         Type::FLOAT4 => f32::from_be_bytes(bytes.try_into().ok()?).to_string(),
         Type::FLOAT8 => f64::from_be_bytes(bytes.try_into().ok()?).to_string(),
         Type::NUMERIC => numeric::binary_to_text(bytes)?,

@@ -120,6 +120,7 @@ fn text_writer(array: &ArrayRef, zone: Option<&str>) -> Result<Writer> {
 
 fn binary_writer(array: &ArrayRef, kind: &Type) -> Result<Writer> {
     Ok(match *array.data_type() {
+        DataType::Int64 => each::<Int64Type>(array, BufMut::put_i64),
         _ if let Some(element) = element_type(kind) => array_writer(array, element)?,
         // A version, and then the text.
         _ if *kind == Type::JSONB => {
@@ -139,7 +140,6 @@ fn binary_writer(array: &ArrayRef, kind: &Type) -> Result<Writer> {
         }
         DataType::Int16 => each::<Int16Type>(array, BufMut::put_i16),
         DataType::Int32 => each::<Int32Type>(array, BufMut::put_i32),
-        DataType::Int64 => each::<Int64Type>(array, BufMut::put_i64),
         DataType::UInt32 => each::<UInt32Type>(array, BufMut::put_u32),
         DataType::Float32 => each::<Float32Type>(array, BufMut::put_f32),
         DataType::Float64 => each::<Float64Type>(array, BufMut::put_f64),

@@ -114,6 +114,44 @@ fn a_removed_user_runs_no_statement_that_it_had_queued() {
 }
 
 #[test]
+fn a_lookup_needs_the_right_to_its_table_and_a_removed_user_loses_it_and_its_wait() {
+    let cluster = Secured::start(1);
+    block_on(async |_| {
+        let reader = format!("user=reader password={}", cluster.password("reader"));
+        let (client, waiter) = (connect(&cluster, &reader).await.unwrap(), connect(&cluster, &reader).await.unwrap());
+        let bill = loop {
+            match client.prepare("SELECT month FROM bills WHERE account = $1").await {
+                Ok(bill) => break bill,
+                Err(error) => assert_eq!(error.code(), Some(&SqlState::UNDEFINED_TABLE)),
+            }
+            sleep(Duration::from_millis(100)).await;
+        };
+        client.query(&bill, &[&5i64]).await.unwrap();
+        assert_eq!(client.query_one("SHOW weir.lookups", &[]).await.unwrap().get::<_, &str>(0), "1");
+        let password = succeed(cluster.0.dir(), "user add analyst --rights read:intervals");
+        let analyst = format!("user=analyst password={}", password.trim());
+        let analyst = connect(&cluster, &analyst).await.unwrap();
+        for _ in 0..2 {
+            analyst.query("SELECT start FROM intervals WHERE meter = $1", &[&5i64]).await.unwrap();
+            let refusal = analyst.query("SELECT month FROM bills WHERE account = $1", &[&5i64]).await.unwrap_err();
+            assert_eq!(refusal.code(), Some(&SqlState::INSUFFICIENT_PRIVILEGE));
+        }
+        assert_eq!(analyst.query_one("SHOW weir.lookups", &[]).await.unwrap().get::<_, &str>(0), "2");
+        let waiting = waiter.query("SELECT weir.wait_for($1, $2, $3)", &[&"readings", &0i32, &7i64]);
+        let removal = async {
+            sleep(Duration::from_millis(300)).await;
+            succeed(cluster.0.dir(), "user remove reader");
+            while connect(&cluster, &reader).await.is_ok() {
+                sleep(Duration::from_millis(100)).await;
+            }
+        };
+        let (waited, ()) = timeout(PATIENCE, futures::future::join(waiting, removal)).await.unwrap();
+        assert_eq!(waited.unwrap_err().code(), Some(&SqlState::INVALID_AUTHORIZATION_SPECIFICATION));
+        assert!(client.query(&bill, &[&5i64]).await.is_err());
+    });
+}
+
+#[test]
 fn a_removed_user_loses_the_statement_that_it_is_running() {
     let cluster = Secured::start(0);
     block_on(async |_| {
@@ -142,6 +180,7 @@ fn a_removed_user_loses_the_statement_that_it_is_running() {
 #[test]
 fn no_crowd_shuts_the_ledgers_port_to_the_cluster() {
     let cluster = Secured::start(0);
+    crate::command::leave_files_for_200_clients(cluster.0.process("m1", weir_cluster::Role::Ledger).unwrap().pid);
     block_on(async |_| {
         let (node, reader) = (&cluster.0.ledger()[0], format!("user=reader password={}", cluster.password("reader")));
         let (mut readers, mut silent) = (Vec::new(), Vec::new());

@@ -19,6 +19,7 @@ public class WithJdbc {
             check(true, connection.isValid(60));
             values(connection);
             scales(connection);
+            lookups(connection);
             metadata(connection);
             transactions(connection);
         }
@@ -70,6 +71,22 @@ public class WithJdbc {
         check(List.of("bills_changes"), column(views, "TABLE_NAME"));
         var columns = metadata.getColumns(null, "public", "epochs", "%");
         check(List.of("int8", "timestamptz"), column(columns, "TYPE_NAME"));
+    }
+
+    /** Before and after the driver prepares them, they take the short path. */
+    static void lookups(Connection connection) throws SQLException {
+        var sql = "SELECT name FROM kinds WHERE name = ANY(?) AND whole < ? AND moment >= ? AND name = ?";
+        var statement = connection.prepareStatement(sql);
+        statement.setArray(1, connection.createArrayOf("text", new String[] {"fülle", "empty"}));
+        statement.setLong(2, 5);
+        statement.setObject(3, MOMENT);
+        statement.setString(4, "fülle");
+        for (int run = 0; run < 8; run++) {
+            check(List.of("fülle"), column(statement.executeQuery(), "name"));
+        }
+        if (!connection.getMetaData().getURL().contains("preferQueryMode=simple")) {
+            check(List.of("8"), column(connection.createStatement().executeQuery("SHOW weir.lookups"), "weir.lookups"));
+        }
     }
 
     static void transactions(Connection connection) throws SQLException {

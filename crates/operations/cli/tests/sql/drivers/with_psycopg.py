@@ -47,6 +47,14 @@ with psycopg.connect(sys.argv[1]) as connection:
     check(connection, "SELECT epoch FROM kinds WHERE name = ANY(%s)", [["empty", "no such"]], [(2,)])
     check(connection, "SELECT count(*) FROM epochs WHERE epoch = ANY(%s)", [[]], [(0,)])
 
+    (before,) = connection.execute("SHOW weir.lookups").fetchall()[0]
+    for mark in ("%t", "%b"):
+        for prepare in (False, True):
+            sql = f"SELECT * FROM kinds WHERE name = {mark} AND moment <= {mark} AND epoch = ANY({mark})"
+            check(connection, sql, ["fülle", MOMENT, [1, 2]], [FULL], prepare=prepare, binary=prepare)
+    check(connection, "SHOW weir.lookups", None, [(str(int(before) + 4),)])
+    check(connection, "SELECT weir.wait_for(%s, %s, %s)", ["readings", 1, 199], [(2,)])
+
     fails(connection, "DELETE FROM bills", errors.ReadOnlySqlTransaction)
     fails(connection, "SELECT 1", errors.InFailedSqlTransaction)
     connection.rollback()

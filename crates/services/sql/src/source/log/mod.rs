@@ -22,7 +22,7 @@ use weir_meta::Meta;
 use weir_runtime::Host;
 use weir_runtime::version::ClusterVersion;
 
-pub(crate) use self::snapshot::LogSnapshot;
+pub(crate) use self::snapshot::{LogSnapshot, LogSurvey};
 use self::snapshot::{PartitionState, count_compactions};
 pub(super) use self::table::Topic;
 use super::{read_failed, unavailable};
@@ -122,7 +122,7 @@ impl Log {
     /// By partition, the first offset that the snapshot's epoch does not cover, if the topic is an input of the job.
     async fn ends(&self, snapshot: &Snapshot, topic: &str) -> Result<Option<BTreeMap<i64, i64>>> {
         let (listed, epoch, layout) =
-            (covered(snapshot, topic).await?, snapshot.epoch(), &self.snapshot().await.layout);
+            (covered(snapshot, topic).await?, snapshot.epoch(), self.snapshot().await.layout());
         match layout.coverage(topic, epoch, !listed.is_empty(), snapshot.is_newest()).ok_or_else(|| deleted(topic))? {
             Coverage::Listed => Ok(Some(listed)),
             Coverage::Nothing => Ok(Some(BTreeMap::new())),
@@ -135,7 +135,7 @@ impl Log {
     }
 
     async fn snapshot(&self) -> &LogSnapshot {
-        self.snapshot.get_or_init(async || Rc::new(LogSnapshot::take(&self.meta).await)).await
+        self.snapshot.get_or_init(async || Rc::new(LogSnapshot::of(LogSurvey::take(&self.meta).await.into()))).await
     }
 
     async fn partitions(&self, topic: &str) -> Result<&[PartitionState]> {
@@ -221,7 +221,7 @@ impl Stretch {
 }
 
 /// By partition, the first offset of `topic` that the snapshot's epoch does not cover.
-async fn covered(snapshot: &Snapshot, topic: &str) -> Result<BTreeMap<i64, i64>> {
+pub(super) async fn covered(snapshot: &Snapshot, topic: &str) -> Result<BTreeMap<i64, i64>> {
     let epochs = EpochFilter { from: Some(snapshot.epoch()), through: None };
     let rows = snapshot.rows(&Scan { epochs, ..Scan::of(EPOCH_OFFSETS) }).await.map_err(read_failed)?;
     let of_topic = |row: &Vec<Value>| match &row[..] {

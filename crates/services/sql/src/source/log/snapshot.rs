@@ -1,7 +1,8 @@
 //! Which records the log held at one moment.
 
-use std::cell::Cell;
+use std::cell::{Cell, OnceCell};
 use std::collections::BTreeMap;
+use std::rc::Rc;
 
 use weir_catalog::log::{Bounds, CountCompactions, Layout, PartitionId, Survey};
 use weir_meta::Meta;
@@ -9,11 +10,19 @@ use weir_runtime::version::ClusterVersion;
 
 /// Each topic's partitions, in order. It keeps no record from going, so a reader must check that none has.
 pub(crate) struct LogSnapshot {
-    pub(super) layout: Layout,
-    topics: BTreeMap<String, Vec<PartitionState>>,
+    survey: Rc<LogSurvey>,
+    /// Most transactions read no topic.
+    topics: OnceCell<BTreeMap<String, Vec<PartitionState>>>,
 }
 
-pub(super) struct PartitionState {
+/// What the catalog said at that moment. Transactions that begin together share it.
+pub(crate) struct LogSurvey {
+    layout: Layout,
+    bounds: Vec<Bounds>,
+    compactions: BTreeMap<PartitionId, u64>,
+}
+
+pub(in crate::source) struct PartitionState {
     /// A topic that is made again has others.
     pub id: PartitionId,
     pub bounds: Bounds,
@@ -58,11 +67,26 @@ impl PartitionState {
     }
 }
 
-impl LogSnapshot {
-    pub async fn take(meta: &Meta) -> LogSnapshot {
+impl LogSurvey {
+    pub async fn take(meta: &Meta) -> LogSurvey {
         // These come first, so that a compaction between the two queries counts as a later one.
         let compactions = count_compactions(meta, None).await;
         let (layout, bounds) = meta.query(Survey).await;
+        LogSurvey { layout, bounds, compactions }
+    }
+}
+
+impl LogSnapshot {
+    pub fn of(survey: Rc<LogSurvey>) -> LogSnapshot {
+        LogSnapshot { survey, topics: OnceCell::new() }
+    }
+
+    pub fn layout(&self) -> &Layout {
+        &self.survey.layout
+    }
+
+    pub(in crate::source) fn partitions(&self, topic: &str) -> Option<&[PartitionState]> {
+        let LogSurvey { layout, bounds, compactions } = &*self.survey;
         let state = |id: PartitionId| PartitionState {
             id,
             bounds: bounds[id.0 as usize],
@@ -70,11 +94,7 @@ impl LogSnapshot {
             head: Cell::new(Head::Unseen),
         };
         let topics = layout.topics.iter().map(|(name, topic)| (name.clone(), topic.ids().map(state).collect()));
-        LogSnapshot { topics: topics.collect(), layout }
-    }
-
-    pub(super) fn partitions(&self, topic: &str) -> Option<&[PartitionState]> {
-        self.topics.get(topic).map(Vec::as_slice)
+        self.topics.get_or_init(|| topics.collect()).get(topic).map(Vec::as_slice)
     }
 }
 
