@@ -14,8 +14,7 @@ use std::ops::Range;
 
 use crate::bits::{self, MOST_WIDTH};
 use crate::plan::{Plan, Planner};
-use crate::vectors::vectorized;
-use crate::{Error, narrow, put_signed, put_varint, take_signed, take_varint};
+use crate::{Error, narrow, put_signed, put_varint, take_signed, take_varint, vectorized};
 
 const BLOCK: usize = 512;
 
@@ -60,9 +59,9 @@ fn put_blocks(planner: &mut Planner, values: &[i64], out: &mut Vec<u8>) {
             planner.note(plan, block.len(), out.len() - start);
         }
         if !(1..=size_of_val(block)).contains(&(out.len() - start)) {
-            out.resize(start + 1 + size_of_val(block), 0);
-            out[start] = UNCODED;
-            out[start + 1..].as_chunks_mut().0.iter_mut().zip(block).for_each(|(to, value)| *to = value.to_le_bytes());
+            out.truncate(start);
+            out.push(UNCODED);
+            out.extend(block.iter().flat_map(|value| value.to_le_bytes()));
         }
         previous = block[block.len() - 1];
     }

@@ -46,6 +46,7 @@ pub use self::stack::StackLimit;
 pub use self::texts::{ScopedAddress, may_ask_for_text};
 pub use self::unpacker::Unpacker;
 pub use self::varint::{put_signed, put_varint, take_signed, take_varint};
+pub use self::vectors::dispatch;
 
 /// Appends `values` to `out`, as one batch. To pack many batches, keep a [`Packer`].
 pub fn pack_values<T: Serialize>(values: impl IntoIterator<Item = T>, out: &mut Vec<u8>) -> Result<(), Error> {

@@ -4,8 +4,7 @@
 //! If the factors are few, as prices are, each is listed once and the rows have their numbers.
 
 use crate::plan::bits_of;
-use crate::vectors::vectorized;
-use crate::{Error, narrow, pack, put_varint, take_varint, unpack};
+use crate::{Error, narrow, pack, put_varint, take_varint, unpack, vectorized};
 
 const FEWEST_VALUES: usize = 64;
 const SAMPLES: usize = 16;

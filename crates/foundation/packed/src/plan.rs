@@ -5,6 +5,16 @@ use crate::bits::MOST_WIDTH;
 const SAMPLES: usize = 32;
 const MOST_REUSES: i32 = 10;
 
+/// Where the samples lie, in 2^32ths of a block. Steps of the golden ratio spread evenly, and keep time with no pattern.
+const FRACTIONS: [u64; SAMPLES] = {
+    let (mut fractions, mut sample) = ([0; SAMPLES], 0);
+    while sample < SAMPLES {
+        fractions[sample] = (sample as u32 + 1).wrapping_mul(0x9e37_79b9) as u64;
+        sample += 1;
+    }
+    fractions
+};
+
 /// Each value, or its difference from the one before, is `base + code * factor`, with a code of `width` bits.
 #[derive(Clone, Copy)]
 pub(crate) struct Plan {
@@ -49,30 +59,44 @@ impl Plan {
     /// `None` if `values`, which come after `previous`, are best left as they are.
     #[inline(always)]
     pub fn choose(values: &[i64], previous: i64) -> Option<Plan> {
-        let (mut plain, mut differences, count) = ([0; SAMPLES], [0; SAMPLES], values.len().min(SAMPLES));
-        for sample in 0..count {
-            // Steps of the golden ratio spread evenly, and keep time with no pattern in the values.
-            let spread = (u64::from((sample as u32 + 1).wrapping_mul(0x9e37_79b9)) * values.len() as u64) >> 32;
-            let place = if count == values.len() { sample } else { spread as usize };
+        if values.len() <= SAMPLES {
+            return Plan::choose_for_few(values, previous);
+        }
+        let (mut plain, mut differences) = ([0; SAMPLES], [0; SAMPLES]);
+        for (sample, fraction) in FRACTIONS.iter().enumerate() {
+            let place = (fraction.wrapping_mul(values.len() as u64) >> 32) as usize;
             plain[sample] = values[place];
             differences[sample] = values[place].wrapping_sub(*values.get(place.wrapping_sub(1)).unwrap_or(&previous));
         }
-        let (plain, differences) = (&mut plain[..count], &mut differences[..count]);
+        Plan::of_samples(&mut plain, &mut differences)
+    }
+
+    /// Apart, this leaves the loops of the usual case a fixed length.
+    #[inline(never)]
+    fn choose_for_few(values: &[i64], mut previous: i64) -> Option<Plan> {
+        let (mut plain, mut differences) = ([0; SAMPLES], [0; SAMPLES]);
+        for (sample, &value) in values.iter().enumerate() {
+            (plain[sample], differences[sample], previous) = (value, value.wrapping_sub(previous), value);
+        }
+        Plan::of_samples(&mut plain[..values.len()], &mut differences[..values.len()])
+    }
+
+    #[inline(always)]
+    fn of_samples(plain: &mut [i64], differences: &mut [i64]) -> Option<Plan> {
         let plain_bits = scatter(plain);
         if plain_bits == 0 {
             return Some(Plan { has_differences: false, base: plain[0], factor: 1, width: 0 });
         }
         // Among differences, one odd value makes two. So they must gain a little.
-        let has_differences = scatter(differences) + count as u32 / 4 < plain_bits;
-        Plan::fit(if has_differences { differences } else { plain }, has_differences)
+        let difference_bits = scatter(differences);
+        let has_differences = difference_bits + plain.len() as u32 / 4 < plain_bits;
+        let (samples, bits) = if has_differences { (differences, difference_bits) } else { (plain, plain_bits) };
+        if bits > (MOST_WIDTH + 1) * (samples.len() as u32 - 1) { None } else { Plan::fit(samples, has_differences) }
     }
 
     #[inline(always)]
     fn fit(samples: &mut [i64], has_differences: bool) -> Option<Plan> {
-        if scatter(samples) > (MOST_WIDTH + 1) * (samples.len() as u32 - 1) {
-            return None;
-        }
-        samples.sort_unstable();
+        sort(samples);
         let usual = without_outliers(samples);
         let (lowest, highest) = (usual[0], usual[usual.len() - 1]);
         let factor = common_factor(usual);
@@ -88,23 +112,56 @@ impl Plan {
 /// How many bits lie between each sample and the next, added up.
 #[inline(always)]
 fn scatter(samples: &[i64]) -> u32 {
-    samples.windows(2).fold(0, |sum, pair| sum.wrapping_add(bits_of(pair[0].abs_diff(pair[1]))))
+    let mut sum = 0u64;
+    for (one, next) in samples.iter().zip(&samples[1..]) {
+        sum = sum.wrapping_add(bits_of(one.abs_diff(*next)).into());
+    }
+    sum as u32
+}
+
+/// Comparing each sample with all others takes fewer instructions than a real sort, since vectors do it.
+#[inline(always)]
+fn sort(samples: &mut [i64]) {
+    let Ok(unsorted) = <[i64; SAMPLES]>::try_from(&*samples) else { return samples.sort_unstable() };
+    let mut ranks = [0usize; SAMPLES];
+    for other in unsorted {
+        for place in 0..SAMPLES {
+            ranks[place] = ranks[place].wrapping_add((other < unsorted[place]).into());
+        }
+    }
+    samples.fill(i64::MIN);
+    for place in 0..SAMPLES {
+        samples[ranks[place] % SAMPLES] = unsorted[place];
+    }
+    // Equal samples have one rank, and leave gaps after it.
+    for place in 1..SAMPLES {
+        samples[place] = samples[place].max(samples[place - 1]);
+    }
 }
 
 /// Leaves out the highest and the lowest of `sorted`, as far as they are cheaper as exceptions.
 #[inline(always)]
 fn without_outliers(sorted: &[i64]) -> &[i64] {
-    let (count, median) = (sorted.len(), sorted[sorted.len() / 2]);
-    let cost = |low: usize, high: usize| {
-        let width = bits_of(sorted[count - 1 - high].abs_diff(sorted[low]));
-        // An exception takes a byte for its place, and then at least one more.
-        let each = |typical: i64| 12 + bits_of(typical.abs_diff(median)).saturating_sub(width).max(4) as usize;
-        count * width as usize + low * each(sorted[low / 2]) + high * each(sorted[count - 1 - high / 2])
-    };
-    let most = count / 4;
-    let high = (0..most + 1).min_by_key(|&high| cost(most, high)).unwrap_or(0);
-    let low = (0..most + 1).min_by_key(|&low| cost(low, high)).unwrap_or(0);
-    if cost(0, 0) <= cost(low, high) { sorted } else { &sorted[low..count - high] }
+    let most = sorted.len() / 4;
+    // The lowest bits of a cost hold its count, so that the least is found with no branch.
+    let (mut high, mut low) = (usize::MAX, usize::MAX);
+    for count in 0..most + 1 {
+        high = high.min(cost_without(sorted, most, count) << 8 | count);
+    }
+    for count in 0..most + 1 {
+        low = low.min(cost_without(sorted, count, high & 0xff) << 8 | count);
+    }
+    if cost_without(sorted, 0, 0) <= low >> 8 { sorted } else { &sorted[low & 0xff..sorted.len() - (high & 0xff)] }
+}
+
+/// The bits that `sorted` take, if so many of the lowest and the highest are exceptions.
+#[inline(always)]
+fn cost_without(sorted: &[i64], low: usize, high: usize) -> usize {
+    let (last, median) = (sorted.len() - 1, sorted[sorted.len() / 2]);
+    let width = bits_of(sorted[last - high].abs_diff(sorted[low]));
+    // An exception takes a byte for its place, and then at least one more.
+    let each = |typical: i64| 12 + bits_of(typical.abs_diff(median)).saturating_sub(width).max(4) as usize;
+    sorted.len() * width as usize + low * each(sorted[low / 2]) + high * each(sorted[last - high / 2])
 }
 
 /// What divides all the steps between `sorted` values.
