@@ -37,6 +37,7 @@ impl Row for IntervalRow {
         with_usage(TableSchema::new("intervals").key("meter", BigInt).key("start", BigInt))
     }
 
+    #[inline]
     fn write(&self, cells: &mut Cells<'_>) {
         write_usage(cells.integer(self.meter.0).integer(self.interval.start()), self.usage);
     }

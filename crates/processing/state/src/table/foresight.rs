@@ -8,7 +8,7 @@ use std::ops::Range;
 use super::{Entry, Table};
 use crate::Key;
 use crate::pages::{PageId, Spot};
-use weir_packed::prefetch;
+use weir_packed::{prefetch, vectorized};
 
 /// How many keys apart the steps of [`Table::look_ahead`] are. Working through this many outlasts a cache miss.
 const LOOK_AHEAD_STRIDE: usize = 16;
@@ -27,16 +27,22 @@ impl<K: Key, V> Table<K, V> {
     /// Prepares for a batch of keys at these `spots`. Call it just before their `turns`, up to 16 at a time.
     #[inline]
     pub fn look_ahead(&mut self, spots: &[Spot], turns: Range<usize>) {
-        if self.len < WORTH_LOOKING_AHEAD {
-            return;
+        if self.len >= WORTH_LOOKING_AHEAD {
+            vectorized!(self.ask_ahead(spots, turns));
         }
+    }
+
+    #[inline(always)]
+    fn ask_ahead(&mut self, spots: &[Spot], turns: Range<usize>) {
         let ahead = |keys: usize| {
             // Nothing came before the first turns to prepare for them.
             let start = if turns.start == 0 { 0 } else { turns.start.wrapping_add(keys) };
             start..turns.end.wrapping_add(keys).min(spots.len())
         };
         let sheets = &self.sheets[..];
-        ahead(2 * LOOK_AHEAD_STRIDE).for_each(|turn| sheets[spots[turn].page.index()].index.prefetch(spots[turn].hash));
+        for turn in ahead(2 * LOOK_AHEAD_STRIDE) {
+            sheets[spots[turn].page.index()].index.prefetch(spots[turn].hash);
+        }
         for turn in ahead(LOOK_AHEAD_STRIDE) {
             let Spot { page, hash } = spots[turn];
             let (sheet, place) = (&sheets[page.index()], sheets[page.index()].index.guess(hash));

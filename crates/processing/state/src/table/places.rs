@@ -1,4 +1,4 @@
-//! Finds a key's place in its sheet, with one load of half a cache line.
+//! Finds a key's place in its sheet, with one load of a cache line.
 //!
 //! A sheet is small, so a place and enough of a hash fit in 32 bits. A library's table would not let a caller load a
 //! key's bucket ahead of time, and with millions of keys the cache misses are nearly the whole cost.
@@ -6,15 +6,15 @@
 use crate::index::Hash32;
 use weir_packed::prefetch;
 
-const GROUP: usize = 8;
+const GROUP: usize = 16;
 /// How many buckets of a group may be used on average, before the index has to be built anew.
-const MOST_USED: usize = 6;
+const MOST_USED: usize = 12;
 /// It has no place. Searches go on past a full group, so a bucket of one is never empty again.
 const REMOVED: u32 = 1 << 31;
 
 /// A bucket is some bits of hash and then a place plus one, or zero. Those in use come first.
 #[derive(Clone, Copy, Default)]
-#[repr(align(32))]
+#[repr(align(64))]
 struct Group([u32; GROUP]);
 
 #[repr(C)]
@@ -26,7 +26,7 @@ pub(super) struct Places {
 
 impl Places {
     pub fn with_capacity(entries: usize) -> Places {
-        let groups = entries / (MOST_USED - 1) + 1;
+        let groups = entries / (MOST_USED - 2) + 1;
         assert!(groups * GROUP < REMOVED as usize / 2, "a page has far fewer keys");
         Places { groups: vec![Group::default(); groups].into(), room: groups * MOST_USED }
     }
@@ -39,10 +39,10 @@ impl Places {
         self.room == 0
     }
 
-    /// Starts to bring the buckets of `hash` into the cache, and those that it overflows into.
+    /// Starts to bring the buckets of `hash` into the cache. At most one key in fifty overflows from those.
     #[inline(always)]
     pub fn prefetch(&self, hash: Hash32) {
-        prefetch(self.groups.as_ptr().wrapping_add(self.home(hash)).cast::<[Group; 2]>());
+        prefetch(self.groups.as_ptr().wrapping_add(self.home(hash)));
     }
 
     /// Nearly always the place of the key with this hash, if it has one. Otherwise any number.
@@ -51,12 +51,8 @@ impl Places {
     #[inline(always)]
     pub fn guess(&self, hash: Hash32) -> usize {
         let (at, (tag, place_bits)) = (self.home(hash), self.tag(hash));
-        let matching = |at: usize| {
-            let rests = self.groups[at].0.map(|bucket| bucket ^ tag);
-            rests.map(|rest| if rest & !place_bits == 0 { rest } else { 0 }).into_iter().fold(0, |all, one| all | one)
-        };
-        let found = match matching(at) {
-            0 => matching(self.after(at)),
+        let found = match self.groups[at].matching(tag, place_bits) {
+            0 if self.groups[at].is_full() => self.groups[self.after(at)].matching(tag, place_bits),
             found => found,
         };
         found.wrapping_sub(1) as usize
@@ -66,7 +62,7 @@ impl Places {
     #[inline(always)]
     pub fn find(&self, hash: Hash32, is_match: impl Fn(usize) -> bool) -> Option<usize> {
         let guess = self.guess(hash);
-        let is_absent = || guess == u32::MAX as usize && self.groups[self.home(hash)].0[GROUP - 1] == 0;
+        let is_absent = || guess == u32::MAX as usize && !self.groups[self.home(hash)].is_full();
         match is_match(guess) {
             true => Some(guess),
             false if is_absent() => None,
@@ -79,7 +75,7 @@ impl Places {
     pub fn insert(&mut self, hash: Hash32, place: usize) {
         let (mut at, bucket) = (self.home(hash), self.tag(hash).0 | (place as u32 + 1));
         self.room -= 1;
-        while self.groups[at].0[GROUP - 1] != 0 {
+        while self.groups[at].is_full() {
             at = self.after(at);
         }
         let group = &mut self.groups[at];
@@ -114,7 +110,7 @@ impl Places {
                     return Some((at, number, place as usize));
                 }
             }
-            if self.groups[at].0[GROUP - 1] == 0 {
+            if !self.groups[at].is_full() {
                 return None;
             }
             at = self.after(at);
@@ -140,6 +136,22 @@ impl Places {
 }
 
 impl Group {
+    /// The `place_bits` of all buckets that have `tag`, put together.
+    #[inline(always)]
+    fn matching(&self, tag: u32, place_bits: u32) -> u32 {
+        let mut all = 0;
+        for bucket in &self.0 {
+            let rest = bucket ^ tag;
+            all |= if rest & !place_bits == 0 { rest } else { 0 };
+        }
+        all
+    }
+
+    #[inline(always)]
+    fn is_full(&self) -> bool {
+        self.0[GROUP - 1] != 0
+    }
+
     #[inline(always)]
     fn used(&self) -> usize {
         self.0.iter().fold(0u32, |count, &bucket| count.wrapping_add((bucket != 0).into())) as usize
