@@ -208,6 +208,7 @@ These twenty explain the most, in this order:
 | [fixed-cost](fixed-cost.md) | wake-ups by role, and one tick |
 | [third-pass](third-pass.md) | a tenth off the workers, and why the floor is still far |
 | [cost-of-servers](cost-of-servers.md) | the same for brokers, stores and voters |
+| [cost-of-coding](cost-of-coding.md) | why relays and coded flushes took half as much CPU again, and what won it back |
 | [figures-before-0.1.0](figures-before-0.1.0.md) | earlier builds beside Flink, on 45 machines, and with 1,000 workers |
 | [bytes-in-their-zone](bytes-in-their-zone.md) | a broker in the producer's zone that relays columns, and leaders that follow their readers |
 | [proxy-in-front](proxy-in-front.md) | advertised addresses, and a health check that follows the verdict |

@@ -76,6 +76,6 @@ In two runs of 130 s they wrote 975,622 records through 28 pauses of a broker, t
 ## What is left
 
 - Small batches save nothing. To gather several producers' batches into one block, the leader would have to split it again whenever one of them is a retry.
-- A relaying broker holds the dictionaries of all partitions that it relays, up to half of its room for keys.
+- A relaying broker holds the dictionaries of all partitions that it relays, up to half of its room for keys. [What that costs](cost-of-coding.md) was lowered later.
 - A consumer in a zone makes its broker ask the catalog every 0.1 s, and read from the stores.
 - The wait for an acknowledgement could not be compared on this computer. The calmest run, at a load average of 50 and with a build that was not fully optimised, had 0.21 s at the median and 0.40 s at p99, where 0.3 s is the aim. A request now waits for the slowest of all leaders.

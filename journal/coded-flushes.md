@@ -77,5 +77,4 @@ Two thirds of the whole system's seeds code flushes of any size. Their keys neve
 ## What is left
 
 - An extent that stays has pieces of one flush each, about an eighth as large as recoded ones. Reading old log from a bucket takes that many more requests.
-- A broker holds each key twice, in its index and in the parts that it decodes with.
 - A compacted topic's flushes stay for the cluster's retention if they are under an eighth of an extent that is not worth recoding.

@@ -11,7 +11,9 @@ use crate::printer::{Pieces, Printed};
 use crate::template::Template;
 use crate::texts::Budget;
 use crate::wire::{put_count, take_byte, take_count, take_indexes, take_integers, take_sized};
-use crate::{BINARY_FORMAT, FIRST_SLOT, FORMAT, MOST_BYTES, MOST_RECORDS, MOST_SHAPES, MOST_SLOTS, Malformed, require};
+use crate::{
+    BINARY_FORMAT, FIRST_SLOT, FORMAT, KEYS, MOST_BYTES, MOST_RECORDS, MOST_SHAPES, MOST_SLOTS, Malformed, require,
+};
 
 /// The records that a [`Splitter`](crate::Splitter) packed.
 ///
@@ -163,6 +165,11 @@ impl Shape {
         }
     }
 
+    /// Whether a column has the records' keys, or the tokens that those repeat.
+    pub(crate) fn has_keys_in(key_slot: Option<usize>, column: usize) -> bool {
+        column == KEYS || key_slot.is_some_and(|slot| column == FIRST_SLOT + slot)
+    }
+
     pub(crate) fn packed_columns(&self) -> impl ExactSizeIterator<Item = &[u8]> {
         self.columns.iter().map(|column| &column.packed[..])
     }
@@ -198,8 +205,7 @@ impl<'a> Row<'a> {
     /// The token in `slot`, if it is an integer. This is quicker than [`token`](Self::token).
     #[inline(always)]
     pub fn integer(&self, slot: usize) -> Option<i64> {
-        let (cell, _) = self.cell(FIRST_SLOT.wrapping_add(slot)).ok()?;
-        (cell.kind == INTEGER).then_some(cell.content)
+        self.shape.column(FIRST_SLOT.wrapping_add(slot), self.block).ok()?.integer(self.place as usize)
     }
 
     /// Whether the token in `slot` is sure not to be [verbatim](Token::Verbatim). This unpacks nothing.

@@ -2,7 +2,7 @@
 
 use weir_packed::pack;
 
-use crate::cell::{Cell, KINDS, Kind, is_number, is_text};
+use crate::cell::{Cell, INTEGER, KINDS, Kind, is_number, is_text};
 use crate::texts::{self, Budget, TextWriter};
 use crate::wire::{put_sized, take_byte, take_indexes, take_integers};
 use crate::{Malformed, SLACK, require};
@@ -19,14 +19,18 @@ pub(crate) struct ColumnWriter {
 
 impl ColumnWriter {
     /// Appends a column of at least one cell. Its texts are in `buffer`. Gives the work that those took.
-    pub fn write(&mut self, cells: impl Iterator<Item = Cell> + Clone, buffer: &[u8], output: &mut Vec<u8>) -> usize {
+    pub fn write(
+        &mut self,
+        cells: impl ExactSizeIterator<Item = Cell> + Clone,
+        buffer: &[u8],
+        output: &mut Vec<u8>,
+    ) -> usize {
         let ColumnWriter { integers, bytes, texts } = self;
         let (kind, mut differences) = (cells.clone().next().expect("a shape has a record").kind, 0);
-        let contents = cells.clone().map(|cell| {
-            differences |= cell.kind ^ kind;
-            cell.content
-        });
-        refill(integers, contents);
+        integers.resize(cells.len(), 0);
+        for (integer, cell) in integers.iter_mut().zip(cells.clone()) {
+            (*integer, differences) = (cell.content, differences | cell.kind ^ kind);
+        }
         bytes.clear();
         let work = if differences != 0 {
             let only = |is_wanted: fn(Kind) -> bool| cells.clone().filter(move |it| is_wanted(it.kind));
@@ -95,6 +99,12 @@ impl Column {
         };
         buffer.extend([0; SLACK]);
         require(input.is_empty()).map(|()| Column { kind, kinds, contents, buffer })
+    }
+
+    #[inline(always)]
+    pub fn integer(&self, row: usize) -> Option<i64> {
+        let is_integer = self.kind == INTEGER || self.kinds.get(row) == Some(&INTEGER);
+        self.contents.get(row).copied().filter(|_| is_integer)
     }
 
     #[inline(always)]

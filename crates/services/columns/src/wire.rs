@@ -8,6 +8,11 @@ pub(crate) fn put_count(count: usize, output: &mut Vec<u8>) {
     put_varint(count as u64, output);
 }
 
+/// The bytes that [`put_count`] takes.
+pub(crate) fn size_of_count(count: usize) -> usize {
+    (count | 1).ilog2() as usize / 7 + 1
+}
+
 pub(crate) fn take_count(input: &mut &[u8], most: usize) -> Result<usize, Malformed> {
     let count = take_varint(input)?;
     require(count <= most as u64).map(|()| count as usize)

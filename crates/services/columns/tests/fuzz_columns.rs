@@ -79,7 +79,10 @@ fn recoding() {
 fn recoded_blocks() {
     let mut parts = Vec::new();
     let seeds = Vec::from_iter(seeds().take(16).flat_map(|records| {
-        <[_; 2]>::from(recoded::check(&vec![pack(&mut cutting(), &records); 12], &mut parts, 1 << 20))
+        let blocks = vec![pack(&mut cutting(), &records); 12];
+        let (whole, part) = recoded::check(&blocks, &mut parts, 1 << 20);
+        let dictionary = &mut weir_columns::recoded::Dictionary::new(&parts, 0).unwrap();
+        [whole, part, recoded::check_keys_only(&blocks, dictionary, &parts)]
     }));
     Target::new("columns-recoded").limit(RECODED_LIMIT).seeds(seeds).run(move |input| {
         _ = (recoded::decode(input, &parts, 12), weir_columns::recoded::Part::read(input));

@@ -15,10 +15,13 @@ use std::io::BufRead;
 use std::ops::Range;
 use std::time::Instant;
 
+use bytes::Bytes;
 use serde::{Deserialize, de::DeserializeOwned};
 use weir_columns::Printer;
 use weir_columns::json::{self, Layouts, Objects};
-use weir_kafka::{Batch, BatchBuilder, BatchReader, Coder, Compression, Progress, Restorer, Validation};
+use weir_columns::recoded::{Decoder, Dictionary, Effort, Lists, Part, Recoder};
+use weir_columns::recoded::{LARGEST_DICTIONARY, MOST_BYTES, MOST_NUMBERS};
+use weir_kafka::{Batch, BatchBuilder, BatchReader, Coder, Compression, Envelope, Progress, Restorer, Validation};
 
 #[global_allocator]
 static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
@@ -81,9 +84,41 @@ fn main() -> anyhow::Result<()> {
         bytes.len()
     });
     time("stored: read", &mut || read(&stored, |value| _ = black_box(value)));
+    recode(&stored, &time);
     let is_reading = lines[0].windows(8).any(|word| word == b"milli_wh");
     (if is_reading { parse::<Reading<0>, Reading<1>> } else { parse::<Other<0>, Other<1>> })(&sent, &stored, &time);
     Ok(())
+}
+
+/// Codes and decodes blocks with a dictionary that has all their keys, one at a time as a relay does, and as a flush.
+fn recode(stored: &[Batch], time: &impl Fn(&str, &mut dyn FnMut() -> usize)) {
+    let blocks = Vec::from_iter(stored.iter().filter_map(Envelope::open).map(|(_, block)| block));
+    let encode = |blocks: &[Bytes], effort, dictionary: &mut Dictionary| {
+        let (mut recoder, mut bytes) = (Recoder::new(effort), Vec::new());
+        let taken = blocks.iter().filter(|block| recoder.add(block).expect("it is valid")).count();
+        recoder.finish(dictionary, &mut bytes).expect("it is valid");
+        (taken, bytes)
+    };
+    let mut dictionary = Dictionary::new(&[], LARGEST_DICTIONARY).expect("it is empty");
+    blocks.chunks(1).for_each(|block| _ = encode(block, Effort::Full, &mut dictionary));
+    let parts = Vec::from_iter(dictionary.write_part(&[]).map(|it| Part::read(&it).expect("it is valid").into()));
+    dictionary.use_only(&parts).expect("they are its own");
+    for (effort, count) in [(Effort::KeysOnly, 1), (Effort::Full, 1), (Effort::Full, 16)] {
+        let (mut pieces, mut block) = (Vec::new(), Vec::new());
+        time(&format!("{effort:?}, {count} at a time: code"), &mut || {
+            pieces = Vec::from_iter(blocks.chunks(count).map(|blocks| encode(blocks, effort, &mut dictionary)));
+            pieces.iter().map(|(_, bytes)| bytes.len()).sum()
+        });
+        time("and decode", &mut || {
+            block.clear();
+            for (count, bytes) in &pieces {
+                let mut decoder =
+                    Decoder::new(&mut Lists::new(bytes, MOST_NUMBERS, MOST_BYTES), &parts).expect("it is valid");
+                (0..*count).for_each(|_| _ = decoder.next_block(&mut block).expect("it is valid"));
+            }
+            block.len()
+        });
+    }
 }
 
 fn batch_of(lines: &[Vec<u8>], codec: Compression) -> Batch {

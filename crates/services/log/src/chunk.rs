@@ -6,6 +6,7 @@ use std::ops::Range;
 
 use bytes::Bytes;
 use weir_catalog::log::{Coding, Page, PartitionId, StagedPage, StagedPiece, StagedRange};
+use weir_columns::recoded::Effort;
 use weir_kafka::Coder;
 use weir_runtime::{Host, faults::reached, version::ClusterVersion};
 
@@ -104,7 +105,9 @@ impl Chunk {
         let plain = Bytes::from(bytes.into_boxed_slice());
         let mut rest = plain.clone();
         let mut cut = |range: &StagedRange| range.pieces.iter().map(|it| rest.split_to(it.bytes as usize)).collect();
-        let coded = recoded::encode(broker, ranges.iter().map(|range| (range.partition, cut(range))).collect()).await;
+        let coded =
+            recoded::encode(broker, ranges.iter().map(|range| (range.partition, cut(range))).collect(), Effort::Full)
+                .await;
 
         let (mut stored, mut unlearned) = (Vec::new(), 0);
         for (range, Coded { pieces, dictionary, unlearned_bytes }) in ranges.iter_mut().zip(coded) {

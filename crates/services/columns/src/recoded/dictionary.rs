@@ -33,7 +33,7 @@ pub(super) trait KeyList: Default {
     fn add(&mut self, key: &Self::Key);
     fn reserve(&mut self, count: usize);
     fn memory_bytes(key: &Self::Key) -> usize;
-    fn write(&self, places: Range<usize>, output: &mut Vec<u8>);
+    fn write(&self, output: &mut Vec<u8>);
     fn read(lists: &mut Lists<'_>) -> Result<Self, Malformed>;
 
     fn keys(&self, places: Range<usize>) -> impl Iterator<Item = &Self::Key> {
@@ -78,8 +78,8 @@ impl KeyList for Vec<i64> {
         size_of_val(key)
     }
 
-    fn write(&self, places: Range<usize>, output: &mut Vec<u8>) {
-        put_numbers(&self[places], output);
+    fn write(&self, output: &mut Vec<u8>) {
+        put_numbers(self, output);
     }
 
     fn read(lists: &mut Lists<'_>) -> Result<Self, Malformed> {
@@ -105,9 +105,9 @@ impl Texts {
         Ok(())
     }
 
-    /// Where some of them lie in the buffer.
-    pub fn spans(&self, places: Range<usize>) -> Vec<Span> {
-        places.map(|place| span(self.range(place))).collect()
+    /// Where they lie in the buffer.
+    pub fn spans(&self) -> Vec<Span> {
+        (0..self.count()).map(|place| span(self.range(place))).collect()
     }
 
     #[inline(always)]
@@ -154,10 +154,10 @@ impl KeyList for Texts {
         key.len() + size_of::<u32>()
     }
 
-    fn write(&self, places: Range<usize>, output: &mut Vec<u8>) {
-        put_count(places.len(), output);
+    fn write(&self, output: &mut Vec<u8>) {
+        put_count(self.count(), output);
         let mut writer = TextWriter::default();
-        self.spans(places).chunks(MOST_RECORDS).for_each(|some| _ = writer.write(&self.buffer, some, output));
+        self.spans().chunks(MOST_RECORDS).for_each(|some| _ = writer.write(&self.buffer, some, output));
     }
 
     fn read(lists: &mut Lists<'_>) -> Result<Self, Malformed> {
@@ -191,9 +191,69 @@ impl<List: KeyList> Run<List> {
         self.keys().map(List::memory_bytes).sum()
     }
 
+    /// The id after its last.
+    #[inline(always)]
+    fn end(&self) -> usize {
+        self.first_id.wrapping_add(self.list.count())
+    }
+}
+
+/// The keys of some parts, which it shares with their other users, and then some of its own.
+pub(super) struct Runs<List> {
+    parts: Vec<Arc<Part>>,
+    /// The id after the last of each part.
+    ends: Vec<usize>,
+    own: Run<List>,
+}
+
+impl<List: KeyList> Runs<List> {
+    pub fn new(parts: &[Arc<Part>], own: Run<List>) -> Runs<List> {
+        Runs { parts: parts.to_vec(), ends: parts.iter().map(|part| List::of(part).end()).collect(), own }
+    }
+
+    /// Fails unless the ids of `parts` count up from 0.
+    fn of(parts: &[Arc<Part>]) -> Result<Runs<List>, Malformed> {
+        let mut runs = parts.iter().map(|part| List::of(part));
+        let first_id = runs.try_fold(0, |end, run| require(run.first_id == end).map(|()| run.end()))?;
+        Ok(Runs::new(parts, Run { first_id, list: List::default() }))
+    }
+
+    #[inline(always)]
+    pub fn count(&self) -> usize {
+        self.own.end()
+    }
+
     #[inline(always)]
     pub fn get(&self, id: usize) -> Option<&List::Key> {
-        Some(id.wrapping_sub(self.first_id)).filter(|&place| place < self.list.count()).map(|it| self.list.key(it))
+        let (list, place) = self.locate(id);
+        (place < list.count()).then(|| list.key(place))
+    }
+
+    /// There need be no such key.
+    #[inline(always)]
+    pub fn prefetch(&self, id: usize) {
+        let (list, place) = self.locate(id);
+        list.prefetch(place);
+    }
+
+    #[inline(always)]
+    fn locate(&self, id: usize) -> (&List, usize) {
+        let part = self.parts.get(self.ends.partition_point(|&end| end <= id));
+        let run = part.map_or(&self.own, |part| List::of(part));
+        (&run.list, id.wrapping_sub(run.first_id))
+    }
+
+    /// All from the id `first` on.
+    fn keys_from(&self, first: usize) -> impl Iterator<Item = &List::Key> {
+        let runs = self.parts.iter().map(|part| List::of(part)).chain([&self.own]);
+        runs.flat_map(move |run| run.list.keys(first.saturating_sub(run.first_id)..run.list.count()))
+    }
+
+    fn list_from(&self, first: usize) -> List {
+        let mut list = List::default();
+        list.reserve(self.count().saturating_sub(first));
+        self.keys_from(first).for_each(|key| list.add(key));
+        list
     }
 }
 
@@ -250,10 +310,9 @@ impl Dictionary {
     }
 
     /// From now on only the keys of `parts`, which are its first, are replaced with ids. It still takes others.
-    pub fn use_only(&mut self, parts: &[Arc<Part>]) {
-        self.numbers.usable = Some(Index::<Vec<i64>>::count_in(parts));
-        self.texts.usable = Some(Index::<Texts>::count_in(parts));
+    pub fn use_only(&mut self, parts: &[Arc<Part>]) -> Result<(), Malformed> {
         self.room.missed = 0;
+        self.numbers.use_only(parts).and_then(|()| self.texts.use_only(parts))
     }
 
     /// The memory of its keys, without their index.
@@ -276,10 +335,10 @@ impl Dictionary {
 
 /// A hash table with open addressing. It is ours so that a look-up of many keys can wait for the memory of all at once.
 pub(super) struct Index<List> {
-    pub list: List,
+    pub keys: Runs<List>,
     /// How many of those may be replaced with their ids, unless all may.
     pub usable: Option<usize>,
-    /// At most half of their slots are taken, so nearly all keys are in the first group that is tried.
+    /// From half to three quarters of their slots are taken, so nearly all keys are in the first group that is tried.
     groups: Vec<Group>,
     /// Nobody can aim at its collisions, and no id depends on its seed.
     hasher: RandomState,
@@ -330,17 +389,18 @@ impl Group {
 impl<List: KeyList> Index<List> {
     fn of(parts: &[Arc<Part>]) -> Result<Index<List>, Malformed> {
         let mut index =
-            Index { list: List::default(), usable: None, groups: Vec::new(), hasher: RandomState::default() };
-        for run in parts.iter().map(|part| List::of(part)) {
-            require(run.first_id == index.list.count())?;
-            run.keys().for_each(|key| index.list.add(key));
-        }
+            Index { keys: Runs::of(parts)?, usable: None, groups: Vec::new(), hasher: RandomState::default() };
         index.rebuild();
         Ok(index)
     }
 
-    fn count_in(parts: &[Arc<Part>]) -> usize {
-        parts.iter().map(|part| List::of(part).list.count()).sum()
+    /// It gives up its own copies of the keys that `parts` have.
+    fn use_only(&mut self, parts: &[Arc<Part>]) -> Result<(), Malformed> {
+        let mut keys = Runs::of(parts)?;
+        self.usable = Some(keys.count());
+        keys.own.list = self.keys.list_from(keys.count());
+        self.keys = keys;
+        Ok(())
     }
 
     /// Appends the id of each of `keys` to `ids`, or calls `lacks` with its place if it has no usable one by then.
@@ -352,15 +412,14 @@ impl<List: KeyList> Index<List> {
         let hashes = Vec::from_iter(keys.keys(0..keys.count()).map(|key| self.hasher.hash_one(key)));
         for (start, hashes) in (0..).step_by(STRIDE).zip(hashes.chunks(STRIDE)) {
             let mut guesses = [0; STRIDE];
-            hashes.iter().for_each(|&hash| prefetch(self.groups.as_ptr().wrapping_add(self.home(hash))));
+            hashes.iter().for_each(|&hash| prefetch(self.groups.as_ptr().wrapping_add(home(&self.groups, hash))));
             for (guess, &hash) in guesses.iter_mut().zip(hashes) {
-                *guess = self.groups[self.home(hash)].guess(hash);
-                self.list.prefetch(*guess);
+                *guess = self.groups[home(&self.groups, hash)].guess(hash);
+                self.keys.prefetch(*guess);
             }
             for ((place, &hash), guess) in (start..usize::MAX).zip(hashes).zip(guesses) {
                 let key = keys.key(place);
-                let is_right = guess < self.list.count() && self.list.key(guess) == key;
-                match if is_right { Some(guess) } else { self.find(hash, key) } {
+                match if self.keys.get(guess) == Some(key) { Some(guess) } else { self.find(hash, key) } {
                     Some(id) if id < usable => ids.push(id as i64),
                     found => lacks(self, place, found.is_some()),
                 }
@@ -370,61 +429,64 @@ impl<List: KeyList> Index<List> {
 
     #[inline(never)]
     fn find(&self, hash: u64, key: &List::Key) -> Option<usize> {
-        let mut place = self.home(hash);
+        let mut place = home(&self.groups, hash);
         loop {
             let group = &self.groups[place];
-            let found = group.ids_like(hash).find(|&id| self.list.key(id) == key);
+            let found = group.ids_like(hash).find(|&id| self.keys.get(id) == Some(key));
             if found.is_some() || group.vacancy().is_some() {
                 return found;
             }
-            place = (place + 1) & (self.groups.len() - 1);
+            place = (place + 1) % self.groups.len();
         }
     }
 
     /// Adds a key that it lacks.
     pub fn add(&mut self, key: &List::Key) {
-        self.list.add(key);
-        if 2 * self.list.count() > GROUP * self.groups.len() {
+        self.keys.own.list.add(key);
+        if 4 * self.keys.count() > 3 * GROUP * self.groups.len() {
             self.rebuild();
         } else {
-            self.enter(self.list.count() - 1, self.hasher.hash_one(key));
+            enter(&mut self.groups, self.keys.count() - 1, self.hasher.hash_one(key));
         }
     }
 
     fn rebuild(&mut self) {
-        let (count, mut hashes) = (self.list.count(), [0; STRIDE]);
-        self.groups = vec![Group([VACANT; GROUP]); (3 * count).div_ceil(GROUP).next_power_of_two()];
-        for ids in (0..count).step_by(STRIDE).map(|start| start..count.min(start + STRIDE)) {
-            for (hash, key) in hashes.iter_mut().zip(self.list.keys(ids.clone())) {
+        // The old table goes first, so that its memory can serve again.
+        self.groups = Vec::new();
+        self.groups.resize(2 * self.keys.count() / GROUP + 1, Group([VACANT; GROUP]));
+        let (mut keys, mut hashes) = (self.keys.keys_from(0), [0; STRIDE]);
+        for ids in (0..self.keys.count()).step_by(STRIDE).map(|start| start..self.keys.count().min(start + STRIDE)) {
+            for (hash, key) in hashes.iter_mut().zip(&mut keys) {
                 *hash = self.hasher.hash_one(key);
-                prefetch(self.groups.as_ptr().wrapping_add(self.home(*hash)));
+                prefetch(self.groups.as_ptr().wrapping_add(home(&self.groups, *hash)));
             }
-            ids.zip(hashes).for_each(|(id, hash)| self.enter(id, hash));
+            ids.zip(hashes).for_each(|(id, hash)| enter(&mut self.groups, id, hash));
         }
-    }
-
-    #[inline(always)]
-    fn enter(&mut self, id: usize, hash: u64) {
-        let mut place = self.home(hash);
-        loop {
-            if let Some(slot) = self.groups[place].vacancy() {
-                return self.groups[place].0[slot] = tag_of(hash) | id as u32;
-            }
-            place = (place + 1) & (self.groups.len() - 1);
-        }
-    }
-
-    /// The first group in which to look.
-    #[inline(always)]
-    fn home(&self, hash: u64) -> usize {
-        hash as usize & self.groups.len().wrapping_sub(1)
     }
 
     /// Says how many keys it has written.
     fn write_run(&self, earlier: &[Arc<Part>], output: &mut Vec<u8>) -> usize {
-        let ids = Self::count_in(earlier)..self.list.count();
-        put_count(ids.start, output);
-        self.list.write(ids.clone(), output);
-        ids.len()
+        let first = earlier.iter().map(|part| List::of(part).list.count()).sum();
+        let list = self.keys.list_from(first);
+        put_count(first, output);
+        list.write(output);
+        list.count()
     }
+}
+
+#[inline(always)]
+fn enter(groups: &mut [Group], id: usize, hash: u64) {
+    let mut place = home(groups, hash);
+    loop {
+        if let Some(slot) = groups[place].vacancy() {
+            return groups[place].0[slot] = tag_of(hash) | id as u32;
+        }
+        place = (place + 1) % groups.len();
+    }
+}
+
+/// The first group in which to look.
+#[inline(always)]
+fn home(groups: &[Group], hash: u64) -> usize {
+    (u64::from(hash as u32).wrapping_mul(groups.len() as u64) >> 32) as usize
 }

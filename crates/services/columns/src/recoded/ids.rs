@@ -11,8 +11,9 @@ use std::sync::Arc;
 
 use weir_runtime::faults::planted;
 
-use super::dictionary::{Index, KeyList, Part, Room, Run};
-use super::lists::{Lists, put_numbers, sample, spread};
+use super::Effort;
+use super::dictionary::{Index, KeyList, Part, Room, Run, Runs};
+use super::lists::{Lists, put_numbers, put_numbers_quickly, sample, spread};
 use crate::Malformed;
 use crate::wire::{put_count, take_count};
 
@@ -37,9 +38,10 @@ pub(super) fn write<List: KeyList>(
     keys: &List,
     index: &mut Index<List>,
     room: &mut Room,
+    effort: Effort,
     output: &mut Vec<u8>,
 ) -> bool {
-    let usable = |index: &Index<List>| index.usable.unwrap_or(index.list.count());
+    let usable = |index: &Index<List>| index.usable.unwrap_or(index.keys.count());
     put_count(usable(index), output);
     let (mut marks, mut known, mut left_out) = (vec![KNOWN; keys.count()], Vec::new(), List::default());
     known.reserve(keys.count());
@@ -59,8 +61,12 @@ pub(super) fn write<List: KeyList>(
     });
     let hot = mark_hot(&mut marks, &mut known);
     let centres = subtract_centres(&mut known, usable(index) as i64);
-    [marks, hot, centres, known].iter().for_each(|list| put_numbers(list, output));
-    left_out.write(0..left_out.count(), output);
+    [marks, hot, centres].iter().for_each(|list| put_numbers(list, output));
+    match effort {
+        Effort::Full => put_numbers(&known, output),
+        Effort::KeysOnly => put_numbers_quickly(&known, output),
+    }
+    left_out.write(output);
     left_out.count() < keys.count()
 }
 
@@ -133,13 +139,12 @@ pub(super) fn read<List: KeyList>(lists: &mut Lists<'_>, parts: &[Arc<Part>]) ->
         ids = marks.into_iter().map(id_of).collect::<Option<_>>().ok_or(Malformed)?;
     }
 
-    let (runs, mut keys) =
-        (Vec::from_iter(parts.iter().map(|part| List::of(part)).chain([&left_out])), List::default());
-    let (first, budget) = (runs[0], lists.bytes.clone());
+    let (runs, mut keys, budget) = (Runs::new(parts, left_out), List::default(), lists.bytes.clone());
     keys.reserve(ids.len());
-    for (place, id) in ids.iter().map(|&id| id as usize).enumerate() {
-        first.list.prefetch(ids.get(place + AHEAD).map_or(0, |&id| id as usize));
-        let key = first.get(id).or_else(|| runs.iter().find_map(|run| run.get(id))).ok_or(Malformed)?;
+    ids.iter().take(AHEAD).for_each(|&id| runs.prefetch(id as usize));
+    for (place, &id) in ids.iter().enumerate() {
+        runs.prefetch(*ids.get(place.wrapping_add(AHEAD)).unwrap_or(&id) as usize);
+        let key = runs.get(id as usize).ok_or(Malformed)?;
         budget.spend(size_of_val(key))?;
         keys.add(key);
     }

@@ -3,7 +3,7 @@
 //! A list of numbers is a method and what that writes, which may be further lists. A sample chooses the method. All
 //! arithmetic wraps, so a poor choice costs bytes and nothing else.
 
-use weir_packed::{pack, put_signed, take_signed};
+use weir_packed::{pack, put_signed, take_signed, vectorized};
 
 use crate::texts::{Budget, compress, decompress};
 use crate::wire::{put_count, put_sized, take_byte, take_count, take_integers, take_sized};
@@ -52,6 +52,12 @@ pub fn put_numbers(numbers: &[i64], output: &mut Vec<u8>) {
     put_list(numbers, 0, output);
 }
 
+/// The same in a quarter of the time, if they are few. That takes more room unless they are spread evenly.
+pub(super) fn put_numbers_quickly(numbers: &[i64], output: &mut Vec<u8>) {
+    put_count(numbers.len(), output);
+    if numbers.len() < SHORT { put_packed(numbers, output) } else { put_list(numbers, 0, output) }
+}
+
 /// Appends `bytes`, compressed if that makes them fewer.
 pub fn put_bytes(bytes: &[u8], output: &mut Vec<u8>) {
     put_count(bytes.len(), output);
@@ -69,25 +75,35 @@ pub(super) fn sample<const COUNT: usize>(count: usize, number: impl Fn(usize) ->
 }
 
 /// How many bits the distances of `sample` from `centre` have, added up.
+#[inline(always)]
 pub(super) fn spread(sample: &[i64], centre: i64) -> usize {
     sample.iter().map(|number| (u64::BITS - number.abs_diff(centre).leading_zeros()) as usize).sum()
 }
 
 fn put_list(numbers: &[i64], depth: u8, output: &mut Vec<u8>) {
-    let start = output.len();
-    if numbers.len() >= SAMPLES {
-        put_long(numbers, depth, output);
+    if numbers.len() < SAMPLES {
+        return put_packed(numbers, output);
+    } else if depth < DEEPEST && numbers.iter().all(|&number| number == numbers[0]) {
+        return put_sparse(&[], numbers[0], depth, output);
     }
-    let size = output.len() - start;
-    if (1..SHORT).contains(&numbers.len()) || size > size_of_val(numbers) {
-        let mut packed = vec![PACKED];
-        pack(numbers, &mut packed);
-        if !(1..packed.len()).contains(&size) {
-            output.splice(start.., packed);
-        }
+    let start = output.len();
+    vectorized!(put_long(numbers, depth, output));
+    let middle = output.len();
+    if numbers.len() < SHORT || middle - start > size_of_val(numbers) {
+        put_packed(numbers, output);
+        let is_smaller = middle - start < output.len() - middle;
+        output.drain(if is_smaller { middle..output.len() } else { start..middle });
     }
 }
 
+fn put_packed(numbers: &[i64], output: &mut Vec<u8>) {
+    if !numbers.is_empty() {
+        output.push(PACKED);
+        pack(numbers, output);
+    }
+}
+
+#[inline(always)]
 fn put_long(numbers: &[i64], depth: u8, output: &mut Vec<u8>) {
     let plain: [_; SAMPLES] = sample(numbers.len(), |place| numbers[place]);
     let steps: [_; SAMPLES] = sample(numbers.len() - 1, |place| numbers[place + 1].wrapping_sub(numbers[place]));
@@ -125,6 +141,7 @@ fn usual_factor(sample: &[i64]) -> Option<i64> {
     i64::try_from(factor).ok().filter(|&factor| factor > 1 && steps.count() >= 4)
 }
 
+#[inline(always)]
 fn put_sparse(numbers: &[i64], usual: i64, depth: u8, output: &mut Vec<u8>) {
     let (mut distances, mut differences, mut next) = (Vec::new(), Vec::new(), 0);
     for (first, group) in (0..).step_by(64).zip(numbers.chunks(64)) {
@@ -145,6 +162,7 @@ fn put_sparse(numbers: &[i64], usual: i64, depth: u8, output: &mut Vec<u8>) {
     [distances, differences].iter().for_each(|list| put_list(list, depth + 1, output));
 }
 
+#[inline(always)]
 fn put_binned(numbers: &[i64], centre: i64, output: &mut Vec<u8>) {
     let (mut bins, mut rest) = (vec![0; numbers.len()], vec![[0; 8]; numbers.len() + 1]);
     let (mut word, mut end) = (0u64, 0usize);
@@ -226,11 +244,12 @@ fn take_list(input: &mut &[u8], count: usize, depth: u8) -> Result<Vec<i64>, Mal
             let both = take_list(input, count, depth + 1)?.into_iter().zip(take_list(input, count, depth + 1)?);
             Ok(both.map(|(quotient, remainder)| quotient.wrapping_mul(given).wrapping_add(remainder)).collect())
         }
-        BINNED => take_binned(input, count, given),
+        BINNED => vectorized!(take_binned(input, count, given)),
         _ => Err(Malformed),
     }
 }
 
+#[inline(always)]
 fn take_binned(input: &mut &[u8], count: usize, centre: i64) -> Result<Vec<i64>, Malformed> {
     let (bins, rest) = (decompress(take_sized(input)?, count)?, take_sized(input)?);
     let (padded, mut start) = ([rest, &[0; 16]].concat(), 0usize);

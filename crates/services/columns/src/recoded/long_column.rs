@@ -5,9 +5,9 @@ use std::sync::Arc;
 use weir_packed::{pack, unpack};
 use weir_runtime::faults::planted;
 
-use super::dictionary::{Dictionary, KeyList, Part, Texts};
+use super::dictionary::{Dictionary, Part, Texts};
 use super::lists::{Lists, Queue, put_bytes, put_numbers};
-use super::{MOST_CONTENT_BYTES, ids};
+use super::{Effort, MOST_CONTENT_BYTES, ids};
 use crate::Malformed;
 use crate::cell::{FIRST_BINARY, Kind, Span, is_number, is_text};
 use crate::column::MIXED;
@@ -15,7 +15,7 @@ use crate::texts::{Budget, TextWriter};
 use crate::wire::take_byte;
 
 /// Keys that take fewer bytes each than this in their blocks would gain nothing from ids.
-const WIDE_KEY_BYTES: usize = 2;
+pub(super) const WIDE_KEY_BYTES: usize = 2;
 
 const NUMBERS_HAVE_IDS: u8 = 1;
 const TEXTS_HAVE_IDS: u8 = 2;
@@ -57,13 +57,18 @@ impl LongColumn {
     }
 
     /// It is given a `dictionary` if it has the records' keys. Says whether it has used that.
-    pub fn write(&self, mut dictionary: Option<&mut Dictionary>, output: &mut Vec<u8>) -> Result<bool, Malformed> {
+    pub fn write(
+        &self,
+        mut dictionary: Option<&mut Dictionary>,
+        effort: Effort,
+        output: &mut Vec<u8>,
+    ) -> Result<bool, Malformed> {
         put_numbers(&self.kinds, output);
         let (flags, mut has_ids) = (output.len(), false);
         output.push(0);
         if let Some(Dictionary { numbers, room, .. }) = dictionary.as_mut().filter(|_| self.has_wide_numbers()) {
             output[flags] |= NUMBERS_HAVE_IDS;
-            has_ids |= ids::write(&self.numbers, numbers, room, output);
+            has_ids |= ids::write(&self.numbers, numbers, room, effort, output);
         } else {
             put_numbers(&self.numbers, output);
         }
@@ -72,7 +77,7 @@ impl LongColumn {
             let (mut keys, packed, budget) = (Texts::default(), &mut &self.texts[..], Budget::of(MOST_CONTENT_BYTES));
             self.text_counts.iter().try_for_each(|&count| keys.unpack(packed, count, &budget))?;
             output[flags] |= TEXTS_HAVE_IDS;
-            has_ids |= ids::write(&keys, texts, room, output);
+            has_ids |= ids::write(&keys, texts, room, effort, output);
         } else {
             put_numbers(&self.text_sizes, output);
             put_bytes(&self.texts, output);
@@ -105,7 +110,7 @@ impl Repacker {
         let numbers = if flags & NUMBERS_HAVE_IDS != 0 { ids::read(lists, parts)? } else { lists.take_numbers()? };
         let texts = if flags & TEXTS_HAVE_IDS != 0 {
             let keys: Texts = ids::read(lists, parts)?;
-            StoredTexts::Unpacked { spans: keys.spans(0..keys.count()).into(), buffer: keys.buffer }
+            StoredTexts::Unpacked { spans: keys.spans().into(), buffer: keys.buffer }
         } else {
             StoredTexts::Packed { sizes: lists.take_numbers()?.into(), bytes: lists.take_bytes()?.into() }
         };

@@ -28,9 +28,12 @@
 //! for all blocks: records | content's size | shapes | each shape's template | each record's shape | timestamps
 //! templates' sizes | templates | the long columns of each template
 //! ```
+//!
+//! With [`Effort::KeysOnly`] the first list has only a 0, which no block's records are, and `keys_only.rs` has the rest.
 
 mod dictionary;
 mod ids;
+mod keys_only;
 mod lists;
 mod long_column;
 
@@ -40,12 +43,13 @@ use std::sync::Arc;
 use bytes::Bytes;
 
 pub use self::dictionary::{Dictionary, LARGEST_DICTIONARY, Part};
+use self::keys_only::{Cutter, Splicer};
 pub use self::lists::{Lists, Queue, put_bytes, put_numbers};
 use self::long_column::{LongColumn, Repacker};
 use crate::block::write_head;
 use crate::texts::TextWriter;
 use crate::wire::{put_sized, take_count};
-use crate::{BINARY_FORMAT, Block, FIRST_SLOT, KEYS, MOST_RECORDS, MOST_SHAPES, MOST_SLOTS, Malformed, require};
+use crate::{BINARY_FORMAT, Block, FIRST_SLOT, MOST_RECORDS, MOST_SHAPES, MOST_SLOTS, Malformed, Shape, require};
 
 /// What a [`Recoder`] writes has at most so many numbers in its lists.
 pub const MOST_NUMBERS: usize = 4 * MOST_CELLS;
@@ -60,9 +64,23 @@ const CONTENT_PER_BYTE: usize = 128;
 /// A long column takes the memory of so many cells, however short it is.
 const COLUMN_CELLS: usize = 32;
 
+/// What [`Effort::KeysOnly`] has in place of the blocks' counts of records.
+const KEYS_ONLY: [i64; 1] = [0];
+
+/// How hard a [`Recoder`] tries.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Effort {
+    /// For what is stored.
+    Full,
+    /// For what is only sent. Most of the gain lies in the keys, and most of the work in the other columns.
+    KeysOnly,
+}
+
 /// Takes blocks, and writes them together.
 #[derive(Default)]
 pub struct Recoder {
+    /// With [`Effort::KeysOnly`], it takes the place of all lists.
+    cutter: Option<Cutter>,
     /// These three have a number for each block.
     records: Vec<i64>,
     content_bytes: Vec<i64>,
@@ -87,6 +105,11 @@ struct Table {
 }
 
 impl Recoder {
+    /// The default takes [`Effort::Full`].
+    pub fn new(effort: Effort) -> Recoder {
+        Recoder { cutter: (effort == Effort::KeysOnly).then(Cutter::default), ..Recoder::default() }
+    }
+
     /// Says whether it has taken `block`. It does not once it is full, or if the block has next to no bytes for its records.
     ///
     /// After an error it is of no further use.
@@ -100,6 +123,9 @@ impl Recoder {
             return Ok(false);
         }
         self.taken = taken;
+        if let Some(cutter) = &mut self.cutter {
+            return cutter.add(bytes, &block).map(|()| true);
+        }
         self.records.push(records as i64);
         self.content_bytes.push(block.content_bytes() as i64);
         self.shape_counts.push(shapes.len() as i64);
@@ -125,6 +151,10 @@ impl Recoder {
 
     /// Appends the blocks to `output`, and adds their new keys to `dictionary`. Says whether decoding them needs that.
     pub fn finish(self, dictionary: &mut Dictionary, output: &mut Vec<u8>) -> Result<bool, Malformed> {
+        if let Some(cutter) = self.cutter {
+            put_numbers(&KEYS_ONLY, output);
+            return cutter.finish(dictionary, output);
+        }
         let Recoder { records, content_bytes, shape_counts, template_numbers, shape_numbers, timestamps, .. } = self;
         let sizes = Vec::from_iter(self.tables.iter().map(|table| table.template.len() as i64));
         for list in [records, content_bytes, shape_counts, template_numbers, shape_numbers, timestamps, sizes] {
@@ -134,8 +164,8 @@ impl Recoder {
         let mut needs_dictionary = false;
         for Table { key_slot, columns, .. } in self.tables {
             for (number, column) in columns.iter().enumerate() {
-                let has_keys = number == KEYS || key_slot.is_some_and(|slot| number == FIRST_SLOT + slot);
-                needs_dictionary |= column.write(has_keys.then_some(&mut *dictionary), output)?;
+                let dictionary = Shape::has_keys_in(key_slot, number).then_some(&mut *dictionary);
+                needs_dictionary |= column.write(dictionary, Effort::Full, output)?;
             }
         }
         Ok(needs_dictionary)
@@ -143,7 +173,41 @@ impl Recoder {
 }
 
 /// Gives back the blocks that a [`Recoder`] took.
-pub struct Decoder {
+pub struct Decoder<'a>(Method<'a>);
+
+enum Method<'a> {
+    Full(Joiner),
+    KeysOnly(Splicer<'a>),
+}
+
+/// What a batch's header says of its block.
+pub struct Outline {
+    /// There is at least one.
+    pub records: usize,
+    /// That of the first.
+    pub first_timestamp: i64,
+}
+
+impl<'a> Decoder<'a> {
+    /// Reads what a recoder wrote. `parts` are those of its dictionary, which may have grown since.
+    pub fn new(lists: &mut Lists<'a>, parts: &[Arc<Part>]) -> Result<Decoder<'a>, Malformed> {
+        Ok(Decoder(match lists.take_numbers()? {
+            records if records == KEYS_ONLY => Method::KeysOnly(Splicer::new(lists, parts)?),
+            records => Method::Full(Joiner::new(records, lists, parts)?),
+        }))
+    }
+
+    /// Appends the next block to `output`.
+    pub fn next_block(&mut self, output: &mut Vec<u8>) -> Result<Outline, Malformed> {
+        match &mut self.0 {
+            Method::Full(joiner) => joiner.next_block(output),
+            Method::KeysOnly(splicer) => splicer.next_block(output),
+        }
+    }
+}
+
+/// Puts blocks together from long columns.
+struct Joiner {
     records: Queue<i64>,
     content_bytes: Queue<i64>,
     shape_counts: Queue<i64>,
@@ -155,12 +219,11 @@ pub struct Decoder {
     column: Vec<u8>,
 }
 
-impl Decoder {
-    /// Reads what a recoder wrote. `parts` are those of its dictionary, which may have grown since.
-    pub fn new(lists: &mut Lists<'_>, parts: &[Arc<Part>]) -> Result<Decoder, Malformed> {
+impl Joiner {
+    fn new(records: Vec<i64>, lists: &mut Lists<'_>, parts: &[Arc<Part>]) -> Result<Joiner, Malformed> {
         let mut next = || lists.take_numbers().map(Queue::from);
-        let mut decoder = Decoder {
-            records: next()?,
+        let mut decoder = Joiner {
+            records: records.into(),
             content_bytes: next()?,
             shape_counts: next()?,
             template_numbers: next()?,
@@ -180,8 +243,7 @@ impl Decoder {
         Ok(decoder)
     }
 
-    /// Appends the next block to `output`, and gives its records' timestamps. There is at least one.
-    pub fn next_block(&mut self, output: &mut Vec<u8>) -> Result<&[i64], Malformed> {
+    fn next_block(&mut self, output: &mut Vec<u8>) -> Result<Outline, Malformed> {
         let (records, shapes) = (self.records.pop()? as usize, self.shape_counts.pop()? as usize);
         require((1..=MOST_RECORDS).contains(&records) && (1..=MOST_SHAPES).contains(&shapes))?;
         let shape_numbers = self.shape_numbers.take(if shapes > 1 { records } else { 0 })?;
@@ -203,6 +265,6 @@ impl Decoder {
             }
             require(output.len() - start <= MOST_CONTENT_BYTES)?;
         }
-        Ok(timestamps)
+        Ok(Outline { records, first_timestamp: timestamps[0] })
     }
 }

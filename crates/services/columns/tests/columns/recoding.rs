@@ -3,11 +3,11 @@
 use bytes::Bytes;
 use rand::seq::IndexedRandom;
 use rand::{Rng, SeedableRng, rngs::StdRng};
-use weir_columns::recoded::Part;
+use weir_columns::recoded::{Dictionary, Part};
 use weir_columns::{Block, Printer, Splitter};
 
 use crate::checks::{Sent, pack};
-use crate::recoded::{check, check_numbers, decode};
+use crate::recoded::{check, check_keys_only, check_numbers, decode};
 use crate::{format, records};
 
 fn blocks_of(records: &[Sent], size: usize) -> Vec<Bytes> {
@@ -81,6 +81,28 @@ fn a_known_key_takes_fewer_bits_than_it_would_take_to_count_the_keys() {
         check(&blocks, &mut parts, 1 << 20);
         let (recoded, part) = check(&blocks, &mut parts, 1 << 20);
         assert!(part.is_empty() && 8 * recoded.len() < 11 * 20_000, "{} bytes", recoded.len());
+    }
+}
+
+#[test]
+fn coding_only_the_keys_uses_all_parts_that_are_stored_and_no_other_keys() {
+    for quote in ["", "\""] {
+        let blocks = blocks_of(&Vec::from_iter((0..6_000).map(|it| reading(it, quote))), 300);
+        let (mut dictionary, mut parts) = (Dictionary::new(&[], 1 << 20).unwrap(), Vec::new());
+        for block in blocks.chunks(1).take(3) {
+            assert!(check_keys_only(block, &mut dictionary, &parts).len() > 6 * 300);
+            parts.push(Part::read(&dictionary.write_part(&parts).unwrap()).unwrap().into());
+        }
+        check_keys_only(&blocks, &mut dictionary, &parts);
+        let bytes = check_keys_only(&blocks, &mut dictionary, &parts).len();
+        assert!(bytes > 2 * 6_000 && dictionary.missed_bytes() > 0, "{bytes} bytes");
+
+        parts.push(Part::read(&dictionary.write_part(&parts).unwrap()).unwrap().into());
+        for mut dictionary in [dictionary, Dictionary::new(&parts, 0).unwrap()] {
+            let bytes = check_keys_only(&blocks, &mut dictionary, &parts).len();
+            assert!(bytes < 2 * 6_000 && dictionary.missed_bytes() == 0, "{bytes} bytes");
+            assert!(dictionary.use_only(&parts[1..]).is_err());
+        }
     }
 }
 

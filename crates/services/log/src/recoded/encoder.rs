@@ -13,6 +13,7 @@ use futures::{StreamExt, stream};
 use tokio::sync::{Mutex, Notify, OwnedMutexGuard};
 use weir_catalog::extents::{ExtentId, Span};
 use weir_catalog::log::PartitionId;
+use weir_columns::recoded::Effort;
 use weir_kafka::Batch;
 use weir_runtime::faults::{planted, reached};
 use weir_runtime::{Moment, version::ClusterVersion};
@@ -24,7 +25,9 @@ use crate::{broker::Broker, sequencer::note};
 /// A core takes about 2 ms for so many bytes, and so many cores may work for one call.
 const JOB_BYTES: usize = 256 << 10;
 const CORES: usize = 8;
-/// The keys of all partitions have so much memory. With their index and the parts they take about three times that.
+/// Beyond this size, the bytes that [`Effort::Full`] saves between zones are worth more than the time that it takes.
+const SMALL_PIECE_BYTES: usize = 8 << 10;
+/// The keys of all partitions have so much memory. With their index they take about twice that.
 const BROKER_KEY_BYTES: usize = 192 << 20;
 /// A partition rests for so long, once so many of its bytes in a row have neither shrunk by an eighth nor had new keys.
 const REST: Duration = Duration::from_secs(600);
@@ -75,10 +78,11 @@ struct Task {
     pieces: Vec<Bytes>,
 }
 
-/// Codes the pieces of each partition, on other cores. None is coded unless it has been decoded again and compared.
+/// Codes the pieces of each partition, on other cores unless they are few. None is coded unless it has been decoded again and compared.
 ///
 /// The partitions must be in order, and none may come twice. A piece has stored batches, perhaps after a note.
-pub(crate) async fn encode(broker: &Broker, ranges: Vec<(PartitionId, Vec<Bytes>)>) -> Vec<Coded> {
+/// `effort` is that for small pieces. Larger ones always get the full one.
+pub(crate) async fn encode(broker: &Broker, ranges: Vec<(PartitionId, Vec<Bytes>)>, effort: Effort) -> Vec<Coded> {
     let Broker { host, encoder, settings, .. } = broker;
     let least_bytes = settings.least_coded_bytes;
     let may_code = broker.meta.version() >= ClusterVersion::THIRD && !planted("log-codes-no-flush");
@@ -105,8 +109,9 @@ pub(crate) async fn encode(broker: &Broker, ranges: Vec<(PartitionId, Vec<Bytes>
         jobs.last_mut().expect("there is one").push(Task { place, partition, held, pieces });
         job_bytes += bytes;
     }
-    let code = move |mut task: Task| (task.held.code(&task.pieces, least_bytes), task);
-    let run = |tasks: Vec<Task>| host.compute(move || Vec::from_iter(tasks.into_iter().map(code)));
+    let code = move |mut task: Task| (task.held.code(&task.pieces, least_bytes, effort), task);
+    let all_bytes = jobs.iter().flatten().flat_map(|task| &task.pieces).map(Bytes::len).sum();
+    let run = |tasks: Vec<Task>| super::compute(host, all_bytes, move || Vec::from_iter(tasks.into_iter().map(code)));
     let mut results = stream::iter(jobs).map(run).buffer_unordered(CORES).flat_map(stream::iter);
     while let Some((coded, task)) = results.next().await {
         encoder.note_outcome(&task, &coded, least_bytes, host.now());
@@ -186,12 +191,13 @@ impl HeldKeys {
         dictionary.missed_bytes() > least_bytes + dictionary.key_bytes() / 64
     }
 
-    fn code(&mut self, pieces: &[Bytes], least_bytes: usize) -> Coded {
+    fn code(&mut self, pieces: &[Bytes], least_bytes: usize, effort: Effort) -> Coded {
         let left_out = |it: &HeldKeys| it.keys.dictionary.key_bytes() + it.keys.dictionary.missed_bytes();
         let (before, mut dictionary) = (left_out(self), BTreeSet::new());
         let code = |plain: Bytes| {
-            let Some((piece, spans)) =
-                is_worth_coding(&plain, least_bytes).then(|| self.code_piece(&plain, least_bytes == 0)).flatten()
+            let Some((piece, spans)) = is_worth_coding(&plain, least_bytes)
+                .then(|| self.code_piece(&plain, least_bytes == 0, effort))
+                .flatten()
             else {
                 return plain;
             };
@@ -203,10 +209,11 @@ impl HeldKeys {
     }
 
     /// Its note stays as it is, since the next leader reads that by itself. Also gives the parts that it needs.
-    fn code_piece(&mut self, plain: &Bytes, may_grow: bool) -> Option<(Bytes, Vec<Span>)> {
+    fn code_piece(&mut self, plain: &Bytes, may_grow: bool, effort: Effort) -> Option<(Bytes, Vec<Span>)> {
         let batches = plain.slice(note::size_in(plain)..);
         let base_offset = Batch::all_in(batches.clone()).next()?.base_offset();
-        let (body, needs_dictionary) = piece::encode(&batches, base_offset, &mut self.keys.dictionary).ok()?;
+        let effort = if batches.len() <= SMALL_PIECE_BYTES { effort } else { Effort::Full };
+        let (body, needs_dictionary) = piece::encode(&batches, base_offset, &mut self.keys.dictionary, effort).ok()?;
         let (spans, parts) =
             if needs_dictionary { (&self.spans[..], &self.keys.parts[..]) } else { Default::default() };
         let note = plain.slice(..plain.len() - batches.len());

@@ -79,13 +79,13 @@ async fn adopt(broker: &Broker, id: PartitionId, stored: &StoredDictionary, is_o
     let (spans, parts) = (stored.parts.clone(), super::load(broker, &stored.parts).await?);
     if let Some(held) = present.filter(|_| is_own) {
         let mut held = held.lock().await;
-        held.keys.dictionary.use_only(&parts);
+        held.keys.dictionary.use_only(&parts)?;
         (held.keys.parts, held.spans) = (parts, spans);
         broker.encoder.partitions.borrow_mut().entry(id).and_modify(|slot| slot.is_due = false);
         return Ok(());
     }
     let mut keys = broker.host.compute(move || Keys::new(parts, 0)).await?;
-    keys.dictionary.use_only(&keys.parts);
+    keys.dictionary.use_only(&keys.parts)?;
     broker.encoder.install(id, HeldKeys { keys, spans }, broker.view.borrow().leads(id), broker.host.now());
     Ok(())
 }

@@ -15,7 +15,7 @@ use futures::{StreamExt, future::try_join_all, stream};
 use tokio::sync::{OnceCell, Semaphore};
 use weir_catalog::extents::Span;
 use weir_columns::recoded::Part;
-use weir_runtime::{Moment, faults::reached};
+use weir_runtime::{Host, Moment, faults::reached};
 
 pub(crate) use self::encoder::{Coded, Encoder, encode};
 use self::piece::Head;
@@ -29,6 +29,8 @@ const LONGEST_IDLE: Duration = Duration::from_secs(600);
 const DECODINGS: usize = 8;
 /// Such a run takes about 10 ms.
 const RUN_PIECES: usize = 16;
+/// Coding so many bytes takes under a millisecond, and waking other cores for them would be much of that.
+const FEW_BYTES: usize = 64 << 10;
 
 pub(crate) struct Dictionaries {
     /// Each with the time of its last use. The bytes of a span never change.
@@ -79,7 +81,12 @@ pub(crate) async fn load(Broker { host, store, dictionaries, .. }: &Broker, span
     try_join_all(spans.iter().map(load)).await
 }
 
-/// Decodes those of `pieces` that are recoded, on other cores.
+/// Does `work` on another core, unless the call that it is part of has only a few bytes in all.
+async fn compute<T: Send + 'static>(host: &Host, all_bytes: usize, work: impl FnOnce() -> T + Send + 'static) -> T {
+    if all_bytes <= FEW_BYTES { work() } else { host.compute(work).await }
+}
+
+/// Decodes those of `pieces` that are recoded, on other cores unless they are few.
 pub(crate) async fn decode(broker: &Broker, pieces: Vec<Bytes>) -> Result<Vec<Bytes>> {
     let mut runs = BTreeMap::<Vec<Span>, Vec<Vec<_>>>::new();
     let mut decoded = Vec::with_capacity(pieces.len());
@@ -94,12 +101,14 @@ pub(crate) async fn decode(broker: &Broker, pieces: Vec<Bytes>) -> Result<Vec<By
         }
         decoded.push(piece);
     }
+    let all_bytes = runs.values().flatten().flatten().map(|(_, head, _): &(_, Head, _)| head.decoded_bytes);
+    let all_bytes = all_bytes.fold(0, usize::saturating_add);
     let decode = async |spans: Vec<Span>, run: Vec<(usize, Head, Bytes)>| {
         reached("log-decodes");
         let _permit = broker.dictionaries.decodings.acquire().await?;
         let parts = load(broker, &spans).await?;
         let decode = move |(place, head, body): (_, _, Bytes)| Ok((place, piece::decode(&head, &body, &parts)?));
-        broker.host.compute(move || run.into_iter().map(decode).collect::<Result<Vec<_>>>()).await
+        compute(&broker.host, all_bytes, move || run.into_iter().map(decode).collect::<Result<Vec<_>>>()).await
     };
     let runs = runs.into_iter().flat_map(|(spans, runs)| runs.into_iter().map(move |run| (spans.clone(), run)));
     // One read leaves half of the places to others.

@@ -14,7 +14,9 @@ use bytes::{Buf, BufMut, Bytes};
 use weir_catalog::extents::Span;
 use weir_catalog::log::{ProducerId, StreamId, UserId};
 use weir_columns::Malformed;
-use weir_columns::recoded::{Decoder, Dictionary, Lists, MOST_BYTES, MOST_NUMBERS, Part, Queue, Recoder};
+use weir_columns::recoded::{
+    Decoder, Dictionary, Effort, Lists, MOST_BYTES, MOST_NUMBERS, Outline, Part, Queue, Recoder,
+};
 use weir_columns::recoded::{put_bytes, put_numbers};
 use weir_kafka::{Batch, Envelope, Sequence};
 use weir_runtime::faults::{planted, reached};
@@ -66,6 +68,7 @@ pub(crate) fn encode(
     plain: &Bytes,
     mut offset: i64,
     dictionary: &mut Dictionary,
+    effort: Effort,
 ) -> Result<(Vec<u8>, bool), Malformed> {
     let (note_bytes, mut body) = (note::size_in(plain), Vec::new());
     let (mut users, mut numbers) = (Expected::default(), Expected::default());
@@ -78,7 +81,7 @@ pub(crate) fn encode(
         });
     put_rows(&Vec::from_iter(claims), &mut body);
 
-    let (mut recoder, mut numbers) = (Recoder::default(), Expected::default());
+    let (mut recoder, mut numbers) = (Recoder::new(effort), Expected::default());
     // A batch whose block is recoded has the size 0.
     let (mut sizes, mut whole, mut envelopes, mut sequences) = (Vec::new(), Vec::new(), Vec::new(), Vec::new());
     for batch in Batch::all_in(plain.slice(note_bytes..)) {
@@ -128,14 +131,14 @@ pub(crate) fn decode(head: &Head, body: &[u8], parts: &[Arc<Part>]) -> Result<Ve
         let start = plain.len();
         if whole_bytes == 0 {
             block.clear();
-            let timestamps = decoder.next_block(&mut block)?;
+            let Outline { records, first_timestamp } = decoder.next_block(&mut block)?;
             let [codec, has_sequence, appended_ms, footprint] = envelopes.next().ok_or(Malformed)?;
             let sequence = (has_sequence != 0).then(|| sequences.next()).flatten().map(|[producer, epoch, first]| {
-                let first = numbers.add(producer, first, timestamps.len() as i64) as i32;
+                let first = numbers.add(producer, first, records as i64) as i32;
                 Sequence { producer, epoch: epoch as i16, first }
             });
             let envelope = Envelope { codec: codec as u8, sequence, appended_ms, footprint: footprint as u32 };
-            envelope.wrap(timestamps.len(), timestamps[0], &mut plain, |plain| plain.extend_from_slice(&block));
+            envelope.wrap(records, first_timestamp, &mut plain, |plain| plain.extend_from_slice(&block));
         } else {
             plain.extend_from_slice(whole.take(whole_bytes as usize)?);
         }

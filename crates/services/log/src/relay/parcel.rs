@@ -10,6 +10,7 @@ use bytes::Bytes;
 use kafka_protocol::messages::{ProduceRequest, ProduceResponse};
 use serde::{Deserialize, Serialize};
 use weir_catalog::log::{PartitionId, UserId};
+use weir_columns::recoded::Effort;
 use weir_kafka::Storable;
 use weir_runtime::faults::reached;
 
@@ -107,7 +108,7 @@ impl Draft {
             runs.into_iter().map(|(id, (run, _))| (id, Bytes::from(run))).unzip();
         if broker.host.now() >= broker.relay.plain_until.get() {
             let ranges = partitions.iter().zip(runs).map(|(&partition, run)| (partition, vec![run])).collect();
-            let coded = recoded::encode(broker, ranges).await;
+            let coded = recoded::encode(broker, ranges, Effort::KeysOnly).await;
             if coded.iter().any(|it| !it.dictionary.is_empty()) {
                 reached("log-relays-with-dictionary");
             }

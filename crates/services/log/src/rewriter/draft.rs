@@ -6,7 +6,7 @@ use bytes::Bytes;
 use weir_catalog::extents::{ExtentId, Span};
 use weir_catalog::log::{Entry, Unmoved};
 use weir_columns::Malformed;
-use weir_columns::recoded::Part;
+use weir_columns::recoded::{Effort, Part};
 use weir_kafka::{Batch, BatchReader, Coder};
 use weir_runtime::{faults::planted, version::ClusterVersion};
 
@@ -123,7 +123,7 @@ impl Draft {
             Piece::Unmoved(entry) => (entry, Form::Unmoved),
         }));
         let bodies = Vec::from_iter(pieces.iter().map(|(entry, form)| match form {
-            Form::Plain(plain) => piece::encode(plain, entry.base_offset, &mut keys.dictionary).ok(),
+            Form::Plain(plain) => piece::encode(plain, entry.base_offset, &mut keys.dictionary, Effort::Full).ok(),
             _ => None,
         }));
         let (kept_parts, new_part) = keys.next_part();
