@@ -21,5 +21,6 @@ mod stored;
 mod stories;
 mod storm;
 mod trial;
+mod undeleted;
 mod way_back;
 mod windows;

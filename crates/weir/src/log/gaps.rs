@@ -54,10 +54,11 @@ pub(super) fn how_to_skip(topic: &str) -> String {
     )
 }
 
-/// The offsets of a partition that restores have passed over, if it is in the log that has this `catalog`.
+/// The offsets of a partition that restores, or the return of its topic, have passed over, if it is in the log that has this `catalog`.
 pub(super) async fn jumps(catalog: Option<&Meta>, topic: &str, partition: u32) -> Vec<Range<i64>> {
     let Some(catalog) = catalog else { return Vec::new() };
-    let all = catalog.query(ListGaps).await.offsets.into_iter();
+    let gaps = catalog.query(ListGaps).await;
+    let all = gaps.offsets.into_iter().chain(gaps.undeleted);
     let own = all.filter(|jump| jump.topic == topic && jump.partition == partition as i32);
     own.map(|jump| jump.first_offset..jump.next_offset).collect()
 }

@@ -51,7 +51,7 @@ impl Catalog {
         let epochs = losses.iter().map(|loss| loss.epochs).collect();
         let (former, growths) = (self.incarnations.former_gaps.clone(), self.incarnations.growths.clone());
         let skipped = self.jobs.first().job.lost_records.skipped.clone();
-        Gaps { epochs, offsets, made_after, former, growths, skipped }
+        Gaps { epochs, offsets, made_after, former, growths, skipped, undeleted: self.log.passed_over() }
     }
 
     /// How many of these `offsets` of a partition no loss has passed over.
@@ -122,6 +122,9 @@ pub struct Gaps {
     /// Its other rows, for records that the job has [skipped](crate::job::SkipLost). No other reader may pass those unasked.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub skipped: Vec<LogGap>,
+    /// Offsets that never had records, since their topic was brought back over a later one of its name. They are no rows.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub undeleted: Vec<LogGap>,
 }
 
 /// For each time that a topic has grown since the first loss, its first new partition and the newest epoch then.

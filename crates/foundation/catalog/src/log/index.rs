@@ -47,6 +47,9 @@ pub(super) struct Partition {
     /// Where a rewrite may have [cut](Entry::starting_at) a page. The size of a page with such an offset is an estimate.
     #[serde(default)]
     cuts: BTreeSet<i64>,
+    /// The offsets that it passed over when its topic was [brought back](super::UndeleteTopic), each from and up to.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub passed_over: Vec<(i64, i64)>,
 }
 
 /// The offsets that a partition holds. They only grow.

@@ -13,6 +13,7 @@ use weir_runtime::faults::{planted, reached};
 use super::groups::SavedOffsets;
 use super::{Log, PartitionId, Topic};
 use crate::extents::{ExtentId, Extents};
+use crate::incarnations::LogGap;
 use crate::{Catalog, Command, Context, Query};
 
 const KEPT_MS: u64 = 86_400_000;
@@ -52,6 +53,21 @@ impl Trash {
 }
 
 impl Log {
+    /// The offsets that topics have passed over as they came back.
+    pub(crate) fn passed_over(&self) -> Vec<LogGap> {
+        let of_partition = |(id, topic, partition): (PartitionId, &str, i32)| {
+            let gap = |&(first_offset, next_offset)| LogGap {
+                topic: topic.into(),
+                partition,
+                first_offset,
+                next_offset,
+                ..LogGap::default()
+            };
+            Vec::from_iter(self.partitions[id.0 as usize].passed_over.iter().map(gap))
+        };
+        self.partition_names().take_while(|_| self.trash.undeleted_partitions > 0).flat_map(of_partition).collect()
+    }
+
     /// Whether a broker may give the partition new bytes. A deleted topic keeps only the extents that it had then.
     pub(super) fn is_living(&self, id: PartitionId) -> bool {
         self.partitions.get(id.0 as usize).is_some_and(|it| it.leader.is_some() || self.layout.name_of(id).is_some())
@@ -132,7 +148,11 @@ impl Command for UndeleteTopic {
         if is_followed {
             reached("undeleted-topic-jumps");
             let next = log.origin_for(&name);
-            topic.ids().for_each(|id| log.partitions[id.0 as usize].bounds.end = next);
+            for id in topic.ids() {
+                let partition = &mut log.partitions[id.0 as usize];
+                partition.passed_over.retain(|(_, end)| *end > partition.bounds.start);
+                partition.passed_over.push((std::mem::replace(&mut partition.bounds.end, next), next));
+            }
         }
         log.deleted_topics.remove(&name, &topic);
         log.history.take_back(extents, flushes, context.index);
