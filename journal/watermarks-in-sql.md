@@ -54,7 +54,8 @@ Such a node never gives history from what it has left ([a view's past](a-views-p
 | option | verdict |
 | --- | --- |
 | Each view gets its own copy of such nodes | Views of views would compute all twice, for ever |
-| A twin that frees nothing takes the history of the node's inputs, and is emptied afterwards | Chosen. To the rules of upgrades the node is then one without state, so refusals and their advice needed no change |
+| Read the table of its materialized view, in the upgrade's first epoch | Chosen where there is one. Without it no sink or reader could be added after the log's retention. The checkpoint names the table only if the view had an answer, since changes are held back otherwise |
+| A twin that frees nothing takes the history of the node's inputs, and is emptied afterwards | Chosen for all others. To the rules of upgrades the node is then one without state, so refusals and their advice needed no change |
 
 A new node frees nothing until the history is over, unless all that it reads is new and so comes in order.
 

@@ -17,6 +17,7 @@ use weir_views::Changes;
 use crate::catch_up::{Batch, CatchUp};
 use crate::graph::Graph;
 use crate::publish::visit_rows;
+use crate::tables::Tables;
 
 #[derive(Default)]
 pub(crate) struct Loans {
@@ -40,11 +41,12 @@ impl Loans {
 
 /// The `changes` of the node `part`, and its history if a view gives that.
 pub(crate) fn borrow(graph: &Graph<'_>, part: usize, changes: Stream<Batch>) -> Stream<Batch> {
-    if graph.catch_up.parts[part].lenders.is_empty() {
+    if graph.catch_up.parts[part].lenders.is_empty() && !graph.catch_up.parts[part].may_have_table {
         return changes;
     }
     let (types, catch_up, loans) = (graph.plan.nodes[part].types.clone(), graph.catch_up.clone(), graph.loans.clone());
-    changes.process_batches(&format!("{}, past", graph.label(part)), |_| Borrowing { part, types, catch_up, loans })
+    let borrowing = Borrowing { part, types, catch_up, loans, tables: Tables::new(graph.pipeline) };
+    changes.process_batches(&format!("{}, past", graph.label(part)), |_| borrowing)
 }
 
 struct Borrowing {
@@ -52,6 +54,7 @@ struct Borrowing {
     types: Vec<DataType>,
     catch_up: Rc<CatchUp>,
     loans: Rc<Loans>,
+    tables: Tables,
 }
 
 impl BatchOperator for Borrowing {
@@ -59,15 +62,21 @@ impl BatchOperator for Borrowing {
     type Output = Batch;
 
     fn start(&mut self, output: &BatchOutput<Batch>) -> Result<()> {
+        let give = |changes: Changes| {
+            if !changes.is_empty() && !planted("view-lends-no-rows") {
+                output.emit(Batch { changes, is_history: true });
+                output.pause();
+            }
+        };
+        if let Some(table) = self.catch_up.table_for(self.part) {
+            reached("table-gives-its-rows");
+            return self.tables.read(table, &self.types, output, give);
+        }
         let Some(lender) = self.catch_up.duty(self.part).lender else { return Ok(()) };
         reached("view-lends-its-rows");
         let state = self.loans.states.borrow()[&lender].alias();
         visit_rows(state, |rows| {
-            let changes = Changes::from_rows(rows.iter().map(|(_, row, copies)| (*row, *copies)), &self.types);
-            if !rows.is_empty() && !planted("view-lends-no-rows") {
-                output.emit(Batch { changes, is_history: true });
-                output.pause();
-            }
+            give(Changes::from_rows(rows.iter().map(|(_, row, copies)| (*row, *copies)), &self.types));
             Ok(())
         })?;
         self.loans.served.borrow_mut().insert(self.part);

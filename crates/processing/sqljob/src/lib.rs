@@ -40,6 +40,7 @@ mod staging;
 mod starts;
 mod steps;
 mod table;
+mod tables;
 
 pub use self::job::{Inheritance, SqlJob};
 pub use self::order::Order;

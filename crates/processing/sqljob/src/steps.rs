@@ -220,6 +220,9 @@ impl BatchOperator for Receiving {
     fn start(&mut self, output: &BatchOutput<Batch>) -> Result<()> {
         let duty = self.catch_up.duty(self.failing.part);
         if self.is_twin {
+            if duty.gives_history {
+                reached("freed-rows-are-computed-again");
+            }
             if self.catch_up.opens_round() || !duty.gives_history {
                 self.state.maps.clear();
             }

@@ -16,7 +16,7 @@ use weir_ledger::{ColumnType, Epoch, NO_VIEWS, ReadError, Snapshot, TableSchema,
 pub use weir_ledger::{DIRECTORY, directory_schema};
 
 use crate::source::columns::data_type;
-pub use crate::source::shown::read_view;
+pub use crate::source::shown::{ViewScan, read_view};
 
 /// Begins the names of the hidden tables.
 pub const HIDDEN: &str = "weir_sql_";

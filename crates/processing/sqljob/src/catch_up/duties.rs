@@ -32,6 +32,8 @@ pub(super) enum Fact {
     Siblings,
     /// This view lacks a row that is too long.
     Flawed,
+    /// This node's rows are all in the table whose name follows.
+    Shown,
 }
 
 impl Fact {
@@ -45,6 +47,8 @@ pub(super) struct Duties {
     /// No checkpoint has this round yet.
     pub opens_round: bool,
     pub parts: Vec<Duty>,
+    /// The nodes whose history a table gives, each with that.
+    pub tables: BTreeMap<usize, String>,
     pub topics: BTreeSet<String>,
 }
 
@@ -103,6 +107,11 @@ impl Duties {
             known.added.get(&view.name).is_some_and(is_whole) && fact(Fact::Flawed, view) == 0
         };
         let (mut duties, mut is_wanted) = (vec![Duty::default(); parts.len()], vec![false; parts.len()]);
+        let table_of = |node: &Part| {
+            let start = Fact::Shown.of(node);
+            Some(known.added.range(start.clone()..).next()?.0.strip_prefix(&start)?.to_owned())
+        };
+        let mut tables = BTreeMap::new();
         for (place, part) in parts.iter().enumerate().rev() {
             let added = known.added.get(&part.name).copied();
             let copies = part.twins.iter().copied().find(|&it| added.is_none() && !is_new(&parts[it]));
@@ -123,7 +132,10 @@ impl Duties {
             let is_asked = !is_behind && is_wanted[place] && (has_new || part.kind != Kind::Stateful);
             let lender = part.lenders.iter().copied().find(|&it| is_asked && has_new && can_lend(&parts[it], part));
             let was_lent = !has_new && fact(Fact::Lent, part) > 0 && !planted("loan-is-forgotten");
-            let (is_lent, gives_history) = (lender.is_some() || was_lent, is_asked && lender.is_none() && !was_lent);
+            let may_read = is_asked && has_new && lender.is_none() && part.may_have_table;
+            tables.extend(table_of(part).filter(|_| may_read).map(|table| (place, table)));
+            let is_lent = lender.is_some() || was_lent || tables.contains_key(&place);
+            let gives_history = is_asked && !is_lent;
             if is_behind || gives_history && part.kind == Kind::Stateless {
                 part.inputs.iter().for_each(|&input| is_wanted[input] = true);
             }
@@ -149,6 +161,6 @@ impl Duties {
             };
         }
         let topics = read.into_iter().chain(own().filter_map(Part::topic).cloned()).collect();
-        Ok(Duties { round, opens_round: has_new, parts: duties, topics })
+        Ok(Duties { round, opens_round: has_new, parts: duties, tables, topics })
     }
 }

@@ -123,11 +123,8 @@ impl Admission {
         let advice = match index.map(quote_identifier) {
             Some(view) => format!("The job has all of the view {view}: share that with `CREATE INDEX ON {view};`"),
             None => format!(
-                "{} a view of just what the log has left, keep the job's sources as they were, and read `{}`",
-                match other.watermark.is_some() || self.plan.reads_now() {
-                    true => "Rows that are final have left the job's state, and can only be queried in the ledger. For",
-                    false => "Build on a materialized view that the job has. Or, for",
-                },
+                "Build on a materialized view that the job has. Or, for a view of just what the log has left, keep the \
+                 job's sources as they were, and read `{}`",
                 self.statement(place, other)
             ),
         };

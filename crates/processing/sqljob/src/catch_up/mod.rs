@@ -4,7 +4,8 @@
 //! a new part are new. Those are *behind* until they have had each kept input's *history*: all of its rows as of the upgrade.
 //! A node with state gives that from its state, in the first epoch. A source reads its topic again, over any number of
 //! epochs. A node without state passes history on, unless a view has all of its rows and [lends](crate::lending) them.
-//! A node that frees state never gives history from what is left: it [computes it again](crate::steps) from that of its inputs.
+//! A node that frees state never gives history from what is left: that comes from its view's [table](crate::tables),
+//! or else it [computes it again](crate::steps) from that of its inputs.
 //!
 //! A view and its sinks must have one past. So where an earlier release has let a topic lack records, a new one of them is
 //! [copied](crate::copying) from one that is kept.
@@ -63,6 +64,10 @@ pub(crate) struct Part {
     twins: Vec<usize>,
     /// It is a node whose rows come from the log, and these views have them all.
     pub lenders: Vec<usize>,
+    /// It is a node whose rows have left the state, so that a [table](crate::tables) may have to give them.
+    pub may_have_table: bool,
+    /// The views that write its rows to their tables, if so.
+    shown_by: Vec<usize>,
     /// It is a node that takes a source or a view as it is, whatever that lacks.
     inherits: bool,
     /// It is known to lack no records, if it was added in this round or an earlier one.
@@ -136,6 +141,18 @@ impl CatchUp {
             let views = (plan.nodes.len()..).zip(outputs).filter(|(_, it)| can_lend && has_rows(it));
             Vec::from_iter(views.map(|(part, _)| part).filter(|_| plan.reads_the_log(node, |_| true)))
         };
+        let has_clocks = plan.has_clocks();
+        let may_have_table = |node: usize| {
+            let is_named = || outputs.iter().any(|it| it.node == node) || plan.nodes[node].forgets();
+            has_clocks && is_named() && plan.reads_the_log(node, |_| true)
+        };
+        let shown_by = |node: usize| {
+            let shows = |it: &Output| it.node == node && it.topic.is_none() && !it.is_former && !it.is_staged;
+            let views = (plan.nodes.len()..)
+                .zip(outputs)
+                .filter(|(_, it)| shows(it) && !it.holds_its_rows() && may_have_table(node));
+            Vec::from_iter(views.map(|(part, _)| part))
+        };
         let whole_through = |name: &String| match &plan.provenance {
             Some(Provenance { unproved, .. }) if !unproved.contains(name) => u64::MAX,
             Some(provenance) => provenance.began_in_sql.into(),
@@ -151,6 +168,8 @@ impl CatchUp {
             is_on_trial: plan.relations.iter().any(|it| it.node == place && changed.contains(&it.name)),
             twins: Vec::new(),
             lenders: lenders(place),
+            may_have_table: may_have_table(place),
+            shown_by: shown_by(place),
             inherits: node.inherits_from().is_some(),
             whole_through: if keeps_input(node) { whole_through(&name_of(node)) } else { u64::MAX },
             kind: match node.role() {
@@ -195,6 +214,8 @@ impl CatchUp {
             is_on_trial: !output.is_former && (changed.contains(&output.view.name) || is_recent(output)),
             twins: if can_copy { twins(output) } else { Vec::new() },
             lenders: Vec::new(),
+            may_have_table: false,
+            shown_by: Vec::new(),
             inherits: false,
             whole_through: whole_through(&output.state),
             kind: Kind::Output {
@@ -234,6 +255,11 @@ impl CatchUp {
     /// This and what follows may be called only once the state has been restored.
     pub fn duty(&self, part: usize) -> Duty {
         self.duties().parts[part]
+    }
+
+    /// The table that gives the history of the node `part`, in this generation.
+    pub fn table_for(&self, part: usize) -> Option<&String> {
+        self.duties().tables.get(&part)
     }
 
     pub fn round(&self) -> u64 {
@@ -311,9 +337,16 @@ impl CatchUp {
             parts().flat_map(|(part, duty)| Vec::from_iter(duty.facts().map(|(fact, value)| (fact.of(part), value))));
         let is_lender = |view: &&usize| self.parts.iter().any(|part| part.lenders.contains(view));
         let flaws = failing.iter().filter(is_lender).map(|&view| (Fact::Flawed.of(&self.parts[view]), 1));
+        let tables = parts().filter_map(|(node, _)| {
+            Some((
+                Fact::Shown.of(node)
+                    + self.parts[*node.shown_by.iter().find(|view| has_answer(**view))?].names().last()?,
+                1,
+            ))
+        });
         let known = Known {
             round: *round,
-            added: names.chain(facts).chain(flaws).collect(),
+            added: names.chain(facts).chain(flaws).chain(tables).collect(),
             behind: behind.map(|(part, _)| part.name.clone()).collect(),
             topics: topics.clone(),
         };

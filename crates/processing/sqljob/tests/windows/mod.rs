@@ -24,7 +24,7 @@ const SOURCES: &str = "
 
 /// Each has its query, and PostgreSQL's unless that is the same. An upgrade changes `?`, and leaves some of those after the
 /// third out. In PostgreSQL's, `TUMBLED(source)` has windows of 4 s.
-const VIEWS: [(&str, &str, &str); 14] = [
+const VIEWS: [(&str, &str, &str); 15] = [
     (
         "tumbled",
         "SELECT k, window_start, count(*) AS c, count(DISTINCT n) AS d, max(n) AS m FROM TUMBLED(clicks) GROUP BY 1, 2",
@@ -41,6 +41,11 @@ const VIEWS: [(&str, &str, &str); 14] = [
         "",
     ),
     ("busiest", "SELECT window_start, max(c) + ? AS c, min(m) AS m FROM tumbled GROUP BY 1", ""),
+    (
+        "regrouped",
+        "SELECT sum(c) + ? AS c FROM (SELECT k, window_start, count(*) AS c FROM TUMBLED(orders) GROUP BY 1, 2) q",
+        "",
+    ),
     ("overall", "SELECT count(*) AS windows, sum(s + ?) AS s FROM closed", ""),
     ("pairs", "SELECT k, date_trunc('minute', t) AS minute, count(*) + ? AS c FROM paired GROUP BY 1, 2", ""),
     (
@@ -172,6 +177,7 @@ fn every_epoch_is_what_postgresql_answers_through_crashes_rescales_and_upgrades(
     let server = start_postgres();
     let reached = check_seeds(0..8, async move |simulation| storm(simulation, server.clone()).await).reached;
     assert!(reached["record-is-below-the-floor"] > 0 && reached["staged-upgrade-switches"] > 0);
+    assert!(reached["table-gives-its-rows"] > 0 && reached["freed-rows-are-computed-again"] > 0);
 }
 
 #[test]
@@ -190,31 +196,54 @@ fn planted_bugs_are_caught() {
     }
 }
 
+const EVENTS: &str = "CREATE SOURCE events (n INT, t TIMESTAMPTZ, WATERMARK FOR t AS t) WITH (topic = 'events', timestamps = 'seconds');";
+
+fn windows(source: &str) -> String {
+    format!("SELECT window_start, count(*) AS c, 6 / sum(n) AS share FROM TUMBLE({source}, t, '10 s') GROUP BY 1")
+}
+
+async fn send(trial: &Trial, n: i64, times: std::ops::Range<u64>) {
+    trial.send("events", times.map(|t| (t.to_string(), Some(format!(r#"{{"n":{n},"t":{t}}}"#))))).await;
+    trial.settle().await;
+}
+
 #[test]
-fn once_records_have_expired_a_new_reader_of_freed_windows_is_refused_with_a_source_that_would_do() {
+fn once_records_have_expired_freed_windows_come_from_their_views_table_or_are_refused() {
     check_seeds(0..2, async |simulation| {
-        let source = "CREATE SOURCE events (t TIMESTAMPTZ, WATERMARK FOR t AS t) WITH (topic = 'events', timestamps = 'seconds')";
-        let windows = |name: &str, source: &str| {
-            format!(
-                "; CREATE MATERIALIZED VIEW {name} AS SELECT window_start, count(*) FROM TUMBLE({source}, t, '10 s') GROUP BY 1"
-            )
-        };
-        let (job, total) = (
-            source.to_owned() + &windows("v", "events"),
-            "; CREATE MATERIALIZED VIEW total AS SELECT sum(count) FROM ",
-        );
-        let trial = Trial::start(&simulation, settings(), &job).await;
-        let send = async |times: std::ops::Range<u64>| {
-            trial.send("events", times.map(|t| (t.to_string(), Some(format!(r#"{{"t":{t}}}"#))))).await;
-            trial.settle().await;
-        };
-        send(0..1000).await;
+        let job = |name: &str| format!("{EVENTS} CREATE MATERIALIZED VIEW {name} AS {}", windows("events"));
+        let trial = Trial::start(&simulation, settings(), &job("v")).await;
+        send(&trial, 1, 0..1000).await;
         expire_all(&trial).await;
-        send(1000..1020).await;
-        let refusal = trial.upgrade(&format!("{job}{total}v")).await.unwrap_err();
-        assert!(refusal.contains("have left the job's state"), "{refusal}");
-        let recent = refusal.split('`').nth(1).unwrap().trim_end_matches(';');
-        trial.upgrade(&format!("{job}; {recent}{}{total}w", windows("w", "recent_events"))).await.unwrap();
-        assert_eq!((trial.view("total").await, trial.view("v").await.unwrap().len()), (Ok(vec!["20".into()]), 102));
+        send(&trial, 1, 1000..1015).await;
+        let total = "CREATE MATERIALIZED VIEW total AS SELECT count(*), sum(c) FROM w";
+        let renamed = format!("{}; {total}; CREATE SINK out FROM w WITH (topic = 'out')", job("w"));
+        trial.upgrade_dropping(&renamed, "v").await.unwrap();
+        send(&trial, 1, 1015..1020).await;
+        assert_eq!(trial.view("total").await, Ok(vec!["102|1020".into()]));
+        assert_eq!(trial.view("w").await.unwrap().len(), 102);
+        simulation.sleep(Duration::from_secs(2)).await;
+        assert_eq!(BTreeMap::from_iter(trial.records("out").await).len(), 102);
+
+        let other = |source| format!("CREATE MATERIALIZED VIEW other AS SELECT sum(c) FROM ({})", windows(source));
+        let refusal = trial.upgrade(&format!("{renamed}; {}", other("events"))).await.unwrap_err();
+        let recent = refusal.split('`').nth(1).unwrap_or_else(|| panic!("{refusal}"));
+        trial.upgrade(&format!("{renamed}; {recent} {}", other("recent_events"))).await.unwrap();
+        assert_eq!(trial.view("other").await, Ok(vec!["20".into()]));
     });
+}
+
+/// Its table is then behind its node.
+async fn read_a_view_that_has_no_answer(simulation: Simulation) {
+    let job = format!("{EVENTS} CREATE MATERIALIZED VIEW v AS {}", windows("events"));
+    let trial = Trial::start(&simulation, settings(), &job).await;
+    send(&trial, 1, 0..50).await;
+    send(&trial, 0, 100..101).await;
+    trial.upgrade(&format!("{job}; CREATE MATERIALIZED VIEW total AS SELECT sum(c) FROM v")).await.unwrap();
+    send(&trial, 1, 101..102).await;
+    assert_eq!(trial.view("total").await, Ok(vec!["52".into()]));
+}
+
+#[test]
+fn a_view_without_an_answer_gives_its_past_from_the_log() {
+    check_seeds(0..2, read_a_view_that_has_no_answer);
 }

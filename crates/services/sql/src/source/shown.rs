@@ -5,7 +5,7 @@ use std::sync::Arc;
 use datafusion::arrow::array::{ArrayRef, AsArray, RecordBatch, RecordBatchOptions};
 use datafusion::arrow::compute::nullif;
 use datafusion::arrow::datatypes::{Field, Schema, SchemaRef};
-use weir_ledger::{Batch, Epoch, Piece, Relation, Scan, Snapshot};
+use weir_ledger::{Batch, Epoch, Piece, Relation, Scan, Slices, Snapshot};
 
 use super::{columns, read_failed};
 use crate::error::{Result, SqlError, SqlState};
@@ -109,18 +109,48 @@ impl Shown {
     }
 }
 
-/// All rows of the view `name`, or of its `_changes`, as a query gets them. For tests in the simulator, where no queries run.
+/// Some slices of a view's rows, as a query gets them.
+pub struct ViewScan {
+    snapshot: Snapshot,
+    shown: Shown,
+    piece: Piece,
+}
+
+impl ViewScan {
+    /// Of the view that `is_meant`.
+    pub async fn of(snapshot: &Snapshot, is_meant: impl Fn(&StoredView) -> bool, slices: Slices) -> Result<ViewScan> {
+        let views = read_directory(snapshot).await.map_err(read_failed)?.unwrap_or_default();
+        let view =
+            views.iter().find(|it| is_meant(it)).and_then(|it| ViewRelation::all_of(it, snapshot.relations()).next());
+        Self::open(snapshot, view.ok_or_else(|| SqlState::UNKNOWN_TABLE.error("the view does not exist"))?, slices)
+            .await
+    }
+
+    async fn open(snapshot: &Snapshot, view: ViewRelation, slices: Slices) -> Result<ViewScan> {
+        let ViewRelation { stored, shown, problem, .. } = view;
+        problem.map_or(Ok(()), Err)?;
+        let scan = Scan { projection: Some(shown.cells()), slices, ..Scan::of(stored.name) };
+        let mut piece = snapshot.plan(&scan).await.map_err(read_failed)?;
+        piece.reads.reverse();
+        Ok(ViewScan { snapshot: snapshot.clone(), shown, piece })
+    }
+
+    /// A few megabytes of them, until there are no more.
+    pub async fn next(&mut self) -> Result<Option<RecordBatch>> {
+        let Some(spans) = self.piece.reads.pop() else { return Ok(None) };
+        let files = self.snapshot.read(&spans).await.map_err(read_failed)?;
+        self.shown.batch(self.piece.decoder.decode(files).map_err(read_failed)?).map(Some)
+    }
+}
+
+/// All rows of the view `name`, or of its `_changes`. For tests in the simulator, where no queries run.
 pub async fn read_view(snapshot: &Snapshot, name: &str) -> Result<Vec<RecordBatch>> {
     let views = read_directory(snapshot).await.map_err(read_failed)?.unwrap_or_default();
     let found = views.iter().flat_map(|it| ViewRelation::all_of(it, snapshot.relations())).find(|it| it.name == name);
-    let ViewRelation { stored, shown, problem, .. } =
-        found.ok_or_else(|| SqlState::UNKNOWN_TABLE.error(format!("relation \"{name}\" does not exist")))?;
-    problem.map_or(Ok(()), Err)?;
-    let scan = Scan { projection: Some(shown.cells()), ..Scan::of(stored.name) };
-    let (Piece { reads, mut decoder }, mut batches) = (snapshot.plan(&scan).await.map_err(read_failed)?, Vec::new());
-    for spans in reads {
-        let files = snapshot.read(&spans).await.map_err(read_failed)?;
-        batches.push(shown.batch(decoder.decode(files).map_err(read_failed)?)?);
+    let view = found.ok_or_else(|| SqlState::UNKNOWN_TABLE.error(format!("relation \"{name}\" does not exist")))?;
+    let (mut scan, mut batches) = (ViewScan::open(snapshot, view, Slices::default()).await?, Vec::new());
+    while let Some(batch) = scan.next().await? {
+        batches.push(batch);
     }
     Ok(batches)
 }
