@@ -10,7 +10,7 @@ use std::rc::Rc;
 use anyhow::Result;
 use weir::Pipeline;
 use weir::ledger::{Cells, ColumnType, Ledger, Row, TableSchema};
-use weir_catalog::TokenRange;
+use weir_catalog::Token;
 use weir_engine::{BatchOperator, BatchOutput};
 use weir_runtime::Host;
 use weir_views::{Clock, Clocks, Plan};
@@ -65,8 +65,9 @@ impl JobClocks {
 
     /// Call this after the sources have been laid out, and before all else. The table has a row for each of the `names`.
     pub fn lay_out(self: &Rc<Self>, pipeline: &Pipeline, ledger: &Ledger, names: BTreeMap<Clock, String>) {
-        let ((here, workers), host) = (pipeline.share(), pipeline.environment().host.clone());
-        let reporting = Reporting { clocks: self.clone(), workers, host };
+        let ((here, _), workers) = (pipeline.share(), pipeline.owners().one_token_each());
+        let (clocks, host) = (self.clone(), pipeline.environment().host.clone());
+        let reporting = Reporting { clocks, workers, host };
         let reports = pipeline.side_output().into_stream().process_batches("times of the partitions", |_| reporting);
         let names = Some(names).filter(|_| here == 0);
         let hearing = Hearing { clocks: self.clone(), reports: Vec::new(), names, written: BTreeMap::new() };
@@ -76,7 +77,8 @@ impl JobClocks {
 
 struct Reporting {
     clocks: Rc<JobClocks>,
-    workers: usize,
+    /// A token of each.
+    workers: Vec<Token>,
     host: Host,
 }
 
@@ -91,9 +93,7 @@ impl BatchOperator for Reporting {
     fn end_epoch(&mut self, output: &BatchOutput<Self::Output>) -> Result<()> {
         let reached = self.clocks.sources.iter().map(|(part, it)| (*part, it.end_epoch()));
         let report = (reached.collect(), self.host.wall_clock_ms().saturating_mul(1000));
-        for worker in 0..self.workers {
-            output.emit((Hashed(TokenRange::share(worker, self.workers).first.0), Report::clone(&report)));
-        }
+        self.workers.iter().for_each(|token| output.emit((Hashed(token.0), Report::clone(&report))));
         Ok(())
     }
 }
