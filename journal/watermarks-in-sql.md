@@ -59,6 +59,27 @@ Such a node never gives history from what it has left ([a view's past](a-views-p
 
 A new node frees nothing until the history is over, unless all that it reads is new and so comes in order.
 
+## Figures
+
+All 35 recipes of Flink's cookbook and Nexmark's q0 to q22 were given to `weir explain`. Only `CREATE TABLE`, its options, generated columns and `INSERT INTO` were changed. The earlier build also had its types and backticks translated, and `WATERMARK` left out.
+
+| | cookbook | Nexmark | both, of 58 |
+| --- | --- | --- | --- |
+| before | 8 | 6 | 14 |
+| after | 19 | 18 | 37 |
+
+Of the 21 that are left, four have temporal joins, three sum floats, three have frames or `lag`, and two each have sessions, user functions and nested values.
+
+Two workers took ten equal stretches of events, of 2,000 keys at 1,000 events for each second of event time. These are single runs on a busy computer. The new build had its SQL crates unoptimised, so only the trends compare.
+
+| view | build | events | state, first and last stretch | workers' µs an event, first and last |
+| --- | --- | --- | --- | --- |
+| a count for each key and 10 s | after | 4 million | 77 kB, 76 kB | 15.3, 15.2 |
+| an interval join of 1 s | before | 500,000 | not measured | 6.0, 67.8 |
+| | after | 500,000 | 293 kB, 291 kB | 54.8, 60.4 |
+
+Both builds gave the join the same 62,731 rows, by count and sum.
+
 ## Where it meets other features
 
 | it meets | what happens |

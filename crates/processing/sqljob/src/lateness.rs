@@ -63,13 +63,7 @@ impl Lateness {
     }
 
     /// Takes the next record of `partition`, or says why it is late. Its times are in microseconds.
-    pub fn judge(
-        &self,
-        partition: u32,
-        time: i64,
-        appended: Option<i64>,
-        clocks: &RefCell<Clocks>,
-    ) -> Result<(), String> {
+    pub fn judge(&self, partition: u32, time: i64, appended: i64, clocks: &RefCell<Clocks>) -> Result<(), String> {
         assert!(!self.is_closed.get(), "no record is read between a barrier and its watermarks");
         let floor = *self.floor.borrow().get_or_init(|| clocks.borrow().get(&self.clock).copied().unwrap_or(i64::MIN));
         self.with(partition, |partition| {
@@ -81,8 +75,6 @@ impl Lateness {
                 reached("record-is-below-the-floor");
                 return Err(format!("it is late: the watermark had passed {} without its partition", describe(floor)));
             } else if time > partition.time {
-                // Apache Kafka may not say, but it was appended before now.
-                let appended = appended.unwrap_or_else(|| self.host.wall_clock_ms().saturating_mul(1000));
                 partition.time = partition.time.max(time.min(appended.saturating_add(MOST_AHEAD)));
             }
             Ok(())

@@ -14,6 +14,7 @@ use weir::log::{Origin, Record, Rows};
 use weir::{Data, Key, Pipeline, SideOutput, Stream, Token, Tokenizer};
 use weir_columns::Malformed;
 use weir_engine::{BatchOperator, BatchOutput};
+use weir_runtime::Host;
 use weir_runtime::faults::{planted, show};
 use weir_views::{Changes, Coordinates, Decoded, Source};
 
@@ -84,7 +85,7 @@ pub(crate) struct Row {
     pub part: usize,
     pub about: About,
     /// Until it is sent on: the time of its watermark's column, and its append time as the log has it, in microseconds.
-    times: (i64, Option<i64>),
+    times: (i64, i64),
 }
 
 #[derive(Clone, Copy, Serialize, Deserialize, Data)]
@@ -138,8 +139,8 @@ fn decode(graph: &Graph<'_>, name: &str, sources: &[(usize, &Source)]) -> Stream
     let decoders = Vec::from_iter(
         decoders.map(|((part, it), progress)| (*part, it.decoder().counting_growth_in(&read_bytes), progress)),
     );
-    let decoder =
-        Decoder { decoders: decoders.into(), room: RefCell::default(), read_bytes, catch_up: catch_up.clone() };
+    let (host, (room, read_ms)) = (pipeline.environment().host.clone(), Default::default());
+    let decoder = Decoder { decoders: decoders.into(), room, read_bytes, read_ms, host, catch_up: catch_up.clone() };
     let topic = Rc::new(weir::log::locate(pipeline.environment(), name, decoder));
     // A job's first views follow its input from the start.
     let backlog = (pipeline.first_epoch().0 > 1).then(|| Backlog::of(&pipeline.environment().host, topic.clone()));
@@ -275,6 +276,9 @@ struct Decoder {
     room: RefCell<BytesMut>,
     /// The size of the rows that this read has made, and what its records have grown by.
     read_bytes: Rc<Cell<usize>>,
+    /// When this read began.
+    read_ms: Cell<i64>,
+    host: Host,
     catch_up: Rc<CatchUp>,
 }
 
@@ -286,7 +290,12 @@ impl weir::log::Decoder for Decoder {
         let running = decoders.iter_mut().filter(|(part, ..)| !self.catch_up.is_retired(*part));
         let mut verdicts = running.map(|(part, it, progress)| {
             let it = it.at(Coordinates { partition, offset, timestamp_ms, appended_ms });
-            self.verdict(*part, origin, offset, it.record_by(progress.rules(partition)(offset), key, value))
+            self.verdict(
+                *part,
+                origin,
+                (offset, timestamp_ms),
+                it.record_by(progress.rules(partition)(offset), key, value),
+            )
         });
         let own = verdicts.next().expect("the job's own source runs");
         Read { partition, offset, audience: Audience::All, own, others: verdicts.collect() }
@@ -305,7 +314,7 @@ impl weir::log::Decoder for Decoder {
                 printer,
                 &mut |index, decoded| {
                     let offset = base_offset + index as i64;
-                    let verdict = self.verdict(*part, origin, offset, decoded);
+                    let verdict = self.verdict(*part, origin, (offset, objects.block().timestamps()[index]), decoded);
                     match output.get_mut(first + index - indexes.start) {
                         Some(read) => read.others.push(verdict),
                         None => output.push(Read {
@@ -329,14 +338,27 @@ impl weir::log::Decoder for Decoder {
     }
 
     fn begin_read(&self) {
+        self.read_ms.set(self.host.wall_clock_ms());
         let bytes = self.read_bytes.take();
         show(|| RowsRead { bytes });
     }
 }
 
 impl Decoder {
+    /// Stands for the append time where Apache Kafka gives none.
+    fn sent_ms(&self, timestamp_ms: i64) -> i64 {
+        let read_ms = self.read_ms.get();
+        if timestamp_ms > 0 { timestamp_ms.min(read_ms) } else { read_ms }
+    }
+
     #[inline]
-    fn verdict(&self, part: usize, origin: Origin, offset: i64, decoded: Result<Decoded<'_>, String>) -> Verdict {
+    fn verdict(
+        &self,
+        part: usize,
+        origin: Origin,
+        (offset, timestamp_ms): (i64, i64),
+        decoded: Result<Decoded<'_>, String>,
+    ) -> Verdict {
         let (Origin { partition, appended_ms }, mut room) = (origin, self.room.borrow_mut());
         self.read_bytes.update(|bytes| bytes + decoded.as_ref().map_or(0, |it| it.row.len()));
         let row = decoded.map(|Decoded { row, id, weight, time }| {
@@ -356,7 +378,7 @@ impl Decoder {
                 id_bytes,
                 part,
                 about,
-                times: (time, appended_ms.map(|it| it.saturating_mul(1000))),
+                times: (time, appended_ms.unwrap_or_else(|| self.sent_ms(timestamp_ms)).saturating_mul(1000)),
             }
         });
         (part, row)
@@ -455,7 +477,7 @@ pub(crate) fn rows_in(parcel: &Bytes, tagging: Tagging) -> Vec<(String, (Option<
             Tagging::Each => postcard::take_from_bytes(message).expect("its sender wrote it"),
         };
         let (about, values): (About, _) = postcard::take_from_bytes(message).expect("its sender wrote it");
-        let row = Row { bytes: parcel.slice_ref(values), id_bytes: None, part, about, times: (0, None) };
+        let row = Row { bytes: parcel.slice_ref(values), id_bytes: None, part, about, times: (0, 0) };
         (str::from_utf8(id).expect("an id is text").to_owned(), (about.appended_ms, row))
     };
     unpack(parcel).map(row).collect()
