@@ -92,6 +92,7 @@ These twenty explain the most, in this order:
 | [kafka-tools](kafka-tools.md) | retention for each topic and compaction, on extents that topics share |
 | [output-to-topics](output-to-topics.md) | pieces without offsets, in place of transactions |
 | [lookups](lookups.md) | a short path in the node, files kept decoded, and one read of the catalog for all who wait |
+| [table-floors](table-floors.md) | a floor for each epoch, and merges within windows of time, so that old rows go unread |
 | [linked-files](linked-files.md) | the ledger's files as differences from the last epoch's |
 | **The engine** | |
 | [views](views.md) | the operators and the stored plan of views in SQL; TPC-H |

@@ -15,6 +15,7 @@ mod reservations;
 use std::collections::BTreeSet;
 
 use serde::{Deserialize, Serialize};
+use weir_runtime::faults::planted;
 use weir_runtime::version::ClusterVersion;
 
 pub use self::gaps::{EpochGap, FormerGaps, Gaps, Growths, ListGaps, LogGap};
@@ -109,6 +110,10 @@ impl Catalog {
         for slot in self.jobs.slots_mut().filter(|slot| slot.job.generation > Generation(0)) {
             slot.job.generation = self.incarnations.first_generation();
         }
+        self.jobs
+            .slots_mut()
+            .filter(|_| !planted("floor-rises-after-a-restore"))
+            .for_each(|slot| slot.ledger.stop_floors());
         let ownership = self.extents.set_ownership(Ownership::Shared);
         if succession == Succession::NothingLost {
             // A rehearsal of this restore has jumped, and may have left a voter behind, or objects.

@@ -293,6 +293,11 @@ commands! {
     ledger::InstallArchive = 32,
     ledger::KeepEpoch = 110,
     ledger::DropEpoch = 111,
+    ledger::KeepTables = 1080 since 3,
+    ledger::Retain = 1081 since 3,
+    ledger::StopFloor = 1082 since 3,
+    ledger::ClaimRun = 1083 since 3,
+    ledger::InstallTrimmed = 1084 since 3,
 
     // The job.
     job::ClaimJob = 33,
@@ -429,6 +434,9 @@ queries! {
     ledger::Claims = 22,
     ledger::CanDeclare = 23,
     ledger::ListNamedEpochs = 110,
+    ledger::CanRetain = 1080 since 3,
+    ledger::ListFloors = 1081 since 3,
+    ledger::MeasureTables = 1082 since 3,
 
     // The job.
     job::CurrentCoordinator = 24,

@@ -14,7 +14,13 @@ use crate::output::say;
 #[derive(Subcommand)]
 pub enum Command {
     /// Keep the newest epoch readable, as SET weir.epoch = 'NAME', until it is dropped.
-    Keep(Named),
+    Keep {
+        #[command(flatten)]
+        named: Named,
+        /// Keep only these tables, so that the rows of others can expire [default: all]
+        #[arg(long, value_name = "TABLE,…", value_delimiter = ',')]
+        tables: Vec<String>,
+    },
     /// Show the named epochs, and what room they hold.
     List {
         #[command(flatten)]
@@ -38,9 +44,11 @@ pub struct Named {
 impl Command {
     pub fn run(self) -> Result<()> {
         match self {
-            Command::Keep(Named { target, name }) => {
-                let NamedEpoch { epoch, .. } = target.client()?.post("/api/epochs/keep", &json!({ "name": name }))?;
-                Ok(say!("Kept {epoch}. To read it: SET weir.epoch = '{name}'")?)
+            Command::Keep { named: Named { target, name }, tables } => {
+                let request = json!({ "name": name, "tables": tables });
+                let NamedEpoch { epoch, .. } = target.client()?.post("/api/epochs/keep", &request)?;
+                let limit = if tables.is_empty() { String::new() } else { format!(", for {} only", tables.join(", ")) };
+                Ok(say!("Kept {epoch}{limit}. To read it: SET weir.epoch = '{name}'")?)
             }
             Command::List { target, json } => list(&target, json),
             Command::Drop(Named { target, name }) => {

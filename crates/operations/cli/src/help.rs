@@ -5,7 +5,7 @@ use clap::Command;
 /// A command that is in none comes last.
 const GROUPS: [(&str, &str); 7] = [
     ("Starting", "demo new explain up status down"),
-    ("Jobs", "job upgrade import lookup savepoint epoch idle skip-lost"),
+    ("Jobs", "job upgrade import lookup savepoint epoch table idle skip-lost"),
     ("Changing a cluster", "settings set interval plan rescale add drain remove restart raise-version"),
     ("Real machines", "configure format machine credentials user"),
     ("Backups", "backup restore topic reincarnate take-over"),

@@ -18,6 +18,7 @@ mod output;
 mod program;
 mod roles;
 mod settings;
+mod table;
 mod topic;
 mod users;
 
@@ -64,6 +65,9 @@ enum Command {
     /// Keep the ledger's epochs under a name, for example to close a month. See docs/ledger.md.
     #[command(subcommand)]
     Epoch(epoch::Command),
+    /// Let a table's old rows expire. See docs/retention.md.
+    #[command(subcommand)]
+    Table(table::Command),
     /// Show one key's state, as of the latest complete checkpoint.
     Lookup(job::Lookup),
     /// Let the watermark go on without partitions that hold it back. See docs/event-time.md.
@@ -160,6 +164,7 @@ fn run(command: Command) -> anyhow::Result<()> {
         Command::Upgrade(upgrade) => upgrade.run(),
         Command::Savepoint(savepoint) => savepoint.run(),
         Command::Epoch(epoch) => epoch.run(),
+        Command::Table(table) => table.run(),
         Command::Lookup(lookup) => lookup.run(),
         Command::Idle(idle) => idle.run(),
         Command::SkipLost(skip) => skip.run(),

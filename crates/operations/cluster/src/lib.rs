@@ -37,6 +37,7 @@ mod process;
 pub mod settings;
 mod sockets;
 mod status;
+pub mod tables;
 pub mod topics;
 mod usage;
 

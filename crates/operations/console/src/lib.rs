@@ -18,6 +18,7 @@ mod reply;
 mod routes;
 mod server;
 
+pub use api::tables::{RetainOutcome, RetainRequest, TableFloor};
 pub use client::{Client, FIRST_JOB, JobTarget, Login, Target};
 #[doc(hidden)]
 pub use detached::serve_detached;

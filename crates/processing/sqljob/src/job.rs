@@ -361,8 +361,8 @@ pub(crate) fn outputs(plan: &Plan, mut name_of: impl FnMut(&Relation, &str) -> O
             let state = name_of(relation, &signature).context("the job lacks a name")?;
             let (table, columns) = (state.clone(), columns.clone());
             let key_may_be_null = key.iter().flatten().any(|&column| nullable[relation.node][column]);
-            let (problem, changed_in, sources) = Default::default();
-            let view = StoredView { name, table, columns, key, problem, changed_in, key_may_be_null, sources };
+            let ((problem, changed_in, sources), read_by) = (Default::default(), reader_of(plan, relation));
+            let view = StoredView { name, table, columns, key, problem, changed_in, key_may_be_null, sources, read_by };
             outputs.push(Output {
                 node,
                 view,
@@ -377,6 +377,22 @@ pub(crate) fn outputs(plan: &Plan, mut name_of: impl FnMut(&Relation, &str) -> O
         }
     }
     Ok(outputs)
+}
+
+/// A sink or a materialized view that reads `view`, in words.
+fn reader_of(plan: &Plan, view: &Relation) -> Option<String> {
+    if let Some(sink) = plan.sinks.iter().find(|sink| sink.view == view.name) {
+        return Some(format!("the sink to `{}`", sink.topic));
+    }
+    // A view that only repeats an earlier relation shares its node, whose readers count as that relation's.
+    let mut relations = plan.relations.iter().skip_while(|it| it.node != view.node);
+    relations.next().filter(|first| first.name == view.name)?;
+    let mut reads = vec![false; plan.nodes.len()];
+    for (place, node) in plan.nodes.iter().enumerate() {
+        reads[place] = place == view.node_for_readers() || node.inputs.iter().any(|&input| reads[input]);
+    }
+    let reader = relations.find(|it| it.kind == RelationKind::MaterializedView && reads[it.node])?;
+    Some(format!("the view `{}`", reader.name))
 }
 
 fn columns_of(Relation { name, schema, .. }: &Relation) -> Result<Vec<StoredColumn>> {

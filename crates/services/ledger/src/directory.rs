@@ -1,9 +1,9 @@
 //! The table in which a job in SQL lists its views. Any other job empties it.
 
+pub use weir_catalog::ledger::DIRECTORY;
+
 use crate::{ColumnType, Epoch, ReadError, Scan, Snapshot, TableSchema, Value};
 
-/// It has one row, with all views as a JSON array.
-pub const DIRECTORY: &str = "weir_sql_views";
 /// What a job in Rust writes there, once, when it takes over from one in SQL.
 pub const NO_VIEWS: &str = "[]";
 

@@ -2,6 +2,7 @@
 
 use weir_catalog::incarnations::EpochGap;
 use weir_catalog::job::Epoch;
+use weir_catalog::ledger::Floor;
 
 /// A row that does not suit its table. The row was dropped, and the buffer is as it was before.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
@@ -31,6 +32,17 @@ pub enum ReadError {
         .0.after, .0.next, .0.after.0
     )]
     Lost(EpochGap),
+    /// A condition names times whose rows have expired.
+    #[error(
+        "the query asks for rows that have expired. The table keeps those from {} on, which is {} in Unix seconds. \
+         Begin there, or give no lower bound. `weir.table_floors` has each table's floor",
+        humantime::format_rfc3339_seconds(std::time::UNIX_EPOCH + std::time::Duration::from_secs(.0.seconds.clamp(0, 1 << 37) as u64)),
+        .0.seconds
+    )]
+    BelowFloor(Floor),
+    /// The epoch has a name that keeps only other tables.
+    #[error("this table can no longer be read as of {0}, whose name keeps only other tables")]
+    NotKept(Epoch),
     /// The epoch was skipped, or is yet to come.
     #[error("{0} has not been committed; the table `epochs` lists those that have")]
     NoSuchEpoch(Epoch),

@@ -156,13 +156,19 @@ impl Oracle {
     }
 
     /// Like [`Oracle::check_tables`], for the rows of one piece that was [split](Part::split) from this oracle's part.
-    pub fn check_piece_of_tables(&self, piece: Part, mut tables: Rows) -> Differences {
+    pub fn check_piece_of_tables(&self, piece: Part, tables: Rows) -> Differences {
+        self.check_piece_from(piece, tables, i64::MIN)
+    }
+
+    /// The same, where the intervals that start before `first_start` have expired, and so must be missing.
+    pub fn check_piece_from(&self, piece: Part, mut tables: Rows, first_start: i64) -> Differences {
         let mut due = Rows {
             bills: self.accounts.rows(piece),
             intervals: self.meters.interval_rows(piece),
             held: self.meters.held_rows(piece, self.epoch),
             rejects: Vec::new(),
         };
+        due.intervals.retain(|row| row.start >= first_start);
         tables.rejects.clear();
         tables.sort();
         due.sort();

@@ -365,7 +365,7 @@ impl JobCommand for CompleteCheckpoint {
                 extents,
             );
         }
-        catalog.jobs[job_id].ledger.decided = Some((checkpoint.epoch, context.now_ms));
+        catalog.jobs[job_id].ledger.decide(checkpoint.epoch, context);
         catalog.switch_if_whole(job_id, generation, checkpoint.epoch);
         catalog.switch_program(job_id);
         Ok(())

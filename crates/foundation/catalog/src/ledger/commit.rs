@@ -241,6 +241,7 @@ impl Ledger {
     /// Makes an epoch visible in all tables.
     fn show(&mut self, description: EpochDescription, context: &Context, readers: &mut Readers, extents: &mut Extents) {
         let (epoch, changed) = (description.epoch, readers.next_version());
+        self.fix_floors(epoch, context.running_ms);
         let transactions = description.transactions.iter().filter_map(|id| self.transactions.remove(id));
         let transactions: Vec<_> = transactions.filter(|transaction| transaction.committed).collect();
         let mut written = BTreeMap::<&str, Vec<&TableFiles>>::new();
@@ -256,7 +257,15 @@ impl Ledger {
             let rows = files.iter().fold(0, |rows, file| file.rows.saturating_add(rows));
             let overlapping = table.schema.is_keyed() && tokens_overlap(&writes);
             table.put_epoch(
-                Run { id: RunId { epochs, merged: false }, rows, overlapping, files, changed, added: None },
+                Run {
+                    id: RunId { epochs, merged: false },
+                    rows,
+                    overlapping,
+                    files,
+                    changed,
+                    added: None,
+                    quartiles: None,
+                },
                 writes.iter().flat_map(|it| it.extents()),
                 extents,
             );

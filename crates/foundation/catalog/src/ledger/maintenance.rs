@@ -8,7 +8,9 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 use weir_runtime::faults::planted;
 
-use super::{Bounds, EPOCH_OFFSETS, EPOCHS, File, Refusal, Run, RunId, check_files, extents_of, release_retired};
+use super::{
+    Bounds, EPOCH_OFFSETS, EPOCHS, File, Refusal, Run, RunId, Version, check_files, extents_of, release_retired,
+};
 use crate::extents::{ExtentId, Extents, Span};
 use crate::job::Epoch;
 use crate::jobs::JobId;
@@ -52,6 +54,38 @@ impl JobCommand for Claim {
             .runs()
             .merged_cover(Epoch(u64::MAX))
             .any(|run| is_done(run) && run.id.epochs.first <= self.epochs.first);
+        self.take_unless(outdated, job_id, catalog, context)
+    }
+}
+
+/// A [`Claim`] on one merged run, in order to leave out its expired rows.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct ClaimRun {
+    /// It has the run's epochs.
+    pub claim: Claim,
+    /// The run's [`Run::changed`].
+    pub changed: Version,
+}
+
+impl JobCommand for ClaimRun {
+    type Reply = Result<(), Refusal>;
+
+    fn apply_to(self, job_id: JobId, catalog: &mut Catalog, context: &Context) -> Self::Reply {
+        let table = catalog.jobs[job_id].ledger.tables.get(&self.claim.table);
+        let is_meant = |run: &Run| (run.id.epochs, run.changed) == (self.claim.epochs, self.changed);
+        let is_current = table.is_some_and(|table| table.runs().merged_cover(Epoch(u64::MAX)).any(|run| is_meant(run)));
+        self.claim.take_unless(!is_current, job_id, catalog, context)
+    }
+}
+
+impl Claim {
+    fn take_unless(
+        self,
+        outdated: bool,
+        job_id: JobId,
+        catalog: &mut Catalog,
+        context: &Context,
+    ) -> Result<(), Refusal> {
         let rival = |claim: &Claim| claim.table == self.table && claim.epochs.overlaps(self.epochs);
         if outdated || Claims.answer_for(job_id, catalog).iter().any(rival) {
             return Err(Refusal::Overtaken);
@@ -111,28 +145,61 @@ impl JobCommand for InstallMerge {
     type Reply = Result<(), Refusal>;
 
     fn apply_to(self, job_id: JobId, catalog: &mut Catalog, context: &Context) -> Self::Reply {
+        InstallTrimmed { merge: self, floor: None, quartiles: None, replaces: None }.apply_to(job_id, catalog, context)
+    }
+}
+
+/// An [`InstallMerge`] in a table whose rows expire.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct InstallTrimmed {
+    /// The new run. It may have no files.
+    pub merge: InstallMerge,
+    /// It lacks the rows below this floor, in seconds since 1970. No epoch that can be read may need those.
+    pub floor: Option<i64>,
+    /// See [`Run::quartiles`].
+    pub quartiles: Option<[i64; 5]>,
+    /// If its only input is a merged run, whose place it takes: the [`Run::changed`] of that.
+    pub replaces: Option<Version>,
+}
+
+impl JobCommand for InstallTrimmed {
+    type Reply = Result<(), Refusal>;
+
+    fn apply_to(self, job_id: JobId, catalog: &mut Catalog, context: &Context) -> Self::Reply {
+        let InstallTrimmed { merge, floor, quartiles, replaces } = self;
         let Catalog { jobs, readers, extents, .. } = catalog;
         let ledger = &mut jobs[job_id].ledger;
-        let table = ledger.tables.get(&self.table).ok_or_else(|| Refusal::NoSuchTable(self.table.clone()))?;
-        let epochs = Bounds::around(self.inputs.iter().map(|input| input.epochs)).ok_or(Refusal::Overtaken)?;
+        let table = ledger.tables.get(&merge.table).ok_or_else(|| Refusal::NoSuchTable(merge.table.clone()))?;
+        let epochs = Bounds::around(merge.inputs.iter().map(|input| input.epochs)).ok_or(Refusal::Overtaken)?;
         let id = RunId { epochs, merged: true };
         let current = table.runs().cover(ledger.head()).map(|run| run.id);
-        let unchanged = current.filter(|run| run.epochs.overlaps(epochs)).eq(self.inputs.iter().copied());
-        if table.runs().get(id).is_some() || !(unchanged || planted("ledger-installs-stale-merge")) {
+        let unchanged = current.filter(|run| run.epochs.overlaps(epochs)).eq(merge.inputs.iter().copied());
+        let droppable = || {
+            let cover = table.runs().cover(ledger.head()).map(|run| &**run);
+            table.floors()?.droppable(&table.schema, epochs, cover, &ledger.readable()).map(|floor| floor.seconds)
+        };
+        let is_stale = !(unchanged || planted("ledger-installs-stale-merge"));
+        if is_stale || table.runs().get(id).map(|run| run.changed) != replaces || floor.is_some() && floor > droppable()
+        {
             return Err(Refusal::Overtaken);
         }
-        check_files(extents, self.indexes.iter().map(|(_, index)| index))?;
-        let used = check_written(extents, &self.files, &self.written)?;
+        check_files(extents, merge.indexes.iter().map(|(_, index)| index))?;
+        let used = check_written(extents, &merge.files, &merge.written)?;
 
         let changed = readers.next_version();
-        let table = ledger.tables.get_mut(&self.table).expect("it was found above");
-        for (input, index) in self.indexes.into_iter().filter(|(input, _)| !input.merged) {
+        let table = ledger.tables.get_mut(&merge.table).expect("it was found above");
+        for (input, index) in merge.indexes.into_iter().filter(|(input, _)| !input.merged) {
             if let Some(run) = table.runs().get(input) {
                 table.put_epoch(Run { files: vec![index], changed, ..**run }, [index.span.extent], extents);
             }
         }
-        table.add_merged(Run { added: self.added, ..Run::merged(epochs, self.files, changed) }, used, extents);
-        finish(job_id, catalog, context, Claim { table: self.table, epochs });
+        table.add_merged(
+            Run { added: merge.added, quartiles, ..Run::merged(epochs, merge.files, changed) },
+            used,
+            extents,
+            readers,
+        );
+        finish(job_id, catalog, context, Claim { table: merge.table, epochs });
         Ok(())
     }
 }
@@ -162,7 +229,7 @@ impl JobCommand for InstallArchive {
         let changed = readers.next_version();
         for ((name, (files, _)), used) in [EPOCHS, EPOCH_OFFSETS].into_iter().zip(self.tables).zip(used) {
             let table = ledger.tables.get_mut(name).expect("the ledger's own tables always exist");
-            table.add_merged(Run::merged(self.epochs, files, changed), used, extents);
+            table.add_merged(Run::merged(self.epochs, files, changed), used, extents, readers);
         }
         ledger.unarchived.retain(|record| record.epoch > self.epochs.last);
         finish(job_id, catalog, context, Claim { table: EPOCHS.into(), epochs: self.epochs });
@@ -171,9 +238,17 @@ impl JobCommand for InstallArchive {
 }
 
 impl Run {
-    fn merged(epochs: Bounds<Epoch>, files: Vec<File>, changed: super::Version) -> Self {
+    fn merged(epochs: Bounds<Epoch>, files: Vec<File>, changed: Version) -> Self {
         let rows = files.iter().fold(0, |rows, file| file.rows.saturating_add(rows));
-        Self { id: RunId { epochs, merged: true }, rows, overlapping: false, files, changed, added: None }
+        Self {
+            id: RunId { epochs, merged: true },
+            rows,
+            overlapping: false,
+            files,
+            changed,
+            added: None,
+            quartiles: None,
+        }
     }
 }
 

@@ -6,6 +6,8 @@
 //! [pin](Pin) a version, and no extent is released while a pinned version names it.
 
 mod commit;
+mod expiry;
+mod floors;
 mod maintenance;
 mod names;
 mod pieces;
@@ -27,18 +29,20 @@ use std::sync::Arc;
 use serde::{Deserialize, Serialize};
 
 pub use commit::{Commit, CommitMore, EpochDescription, EpochRecord, Head, Offset, Progress, SkipEpochs};
-pub use maintenance::{Abandon, Claim, Claims, InstallArchive, InstallMerge, Retention};
-pub use names::{DropEpoch, EpochRoom, KeepEpoch, ListNamedEpochs, NamedEpoch, is_epoch_name};
+pub use expiry::{CanRetain, ExpiryRefusal, FloorRule, ListFloors, Retain, StopFloor, is_bookkeeping};
+pub use floors::{Floor, Floors, TimeColumn, TimeUnit};
+pub use maintenance::{Abandon, Claim, ClaimRun, Claims, InstallArchive, InstallMerge, InstallTrimmed, Retention};
+pub use names::{DropEpoch, EpochRoom, KeepEpoch, KeepTables, ListNamedEpochs, NameLimits, NamedEpoch, is_epoch_name};
 pub(crate) use pieces::RunPiece;
 pub use prepare::{
     Abort, CanDeclare, Declare, Fence, ListPrepared, Prepare, SurveyWaiting, TableFiles, TransactionId, Waiting,
 };
 pub use readers::{Pin, Readers, Unpin, Version};
-pub use reading::{CountRuns, ReadView, TableUpdate, ViewUpdate};
+pub use reading::{CountRuns, FloorUpdate, MeasureTables, ReadView, TableSize, TableUpdate, ViewUpdate};
 pub use refusal::Refusal;
 pub use run_set::{Readable, RunSet};
 pub use runs::{Bounds, File, Run, RunId};
-pub use schema::{ColumnSchema, ColumnType, EPOCH_OFFSETS, EPOCHS, LOG_GAPS, TableSchema};
+pub use schema::{ColumnSchema, ColumnType, DIRECTORY, EPOCH_OFFSETS, EPOCHS, LOG_GAPS, TableSchema};
 pub(crate) use stored::StoredLedger;
 
 use crate::extents::{ExtentId, Extents};
@@ -76,6 +80,7 @@ pub struct Ledger {
 
     /// The epochs that can be read as of, however old they are.
     names: BTreeMap<String, NamedEpoch>,
+    name_limits: NameLimits,
     /// The latest epoch whose checkpoint is complete, and since when. A restored cluster may commit that epoch again.
     pub(crate) decided: Option<(Epoch, i64)>,
 }
@@ -95,6 +100,7 @@ impl Default for Ledger {
             retention: Retention::default(),
             claims: Vec::new(),
             names: BTreeMap::new(),
+            name_limits: NameLimits::new(),
             decided: None,
         }
     }
@@ -112,11 +118,15 @@ impl Ledger {
         self.tables.values().flat_map(Table::references).chain(prepared)
     }
 
-    /// Takes out of the current version the runs that no kept or named epoch needs.
-    fn retire_runs(&mut self, readers: &mut Readers) {
+    fn readable(&self) -> Readable {
         let first_kept = self.visible.partition_point(|visible| visible.epoch <= self.expired);
         let oldest_kept = self.visible.get(first_kept).map_or(Epoch(0), |oldest| oldest.epoch);
-        let readable = Readable { oldest_kept, named: self.names.values().map(|named| named.epoch).collect() };
+        Readable::new(oldest_kept, self.names.iter().map(|(name, named)| (name, named.epoch)), &self.name_limits)
+    }
+
+    /// Takes out of the current version the runs that no kept or named epoch needs.
+    fn retire_runs(&mut self, readers: &mut Readers) {
+        let readable = self.readable();
         for extent in self.tables.values_mut().flat_map(|table| table.retire(&readable)) {
             readers.retire(extent);
         }

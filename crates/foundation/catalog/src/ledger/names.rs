@@ -1,7 +1,7 @@
 //! Epochs that are kept under a name, for example to close a month.
 //!
 //! A name keeps the runs that make up each keyed table as of its epoch. An append-only table needs nothing kept, since
-//! its past is a filter on its present.
+//! its past is a filter on its present. A name also keeps the rows that a [floor](super::Floors) has passed since.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::RangeInclusive;
@@ -16,6 +16,9 @@ use crate::{Catalog, Context, JobCommand, JobQuery};
 /// Every reader is told all of them.
 pub(super) const MOST_NAMES: usize = 1000;
 const LONGEST_NAME: usize = 63;
+
+/// The names that keep only some tables, each with the stored names of those.
+pub type NameLimits = BTreeMap<String, BTreeSet<String>>;
 
 /// An epoch that has a name.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -70,6 +73,30 @@ impl JobCommand for KeepEpoch {
     }
 }
 
+/// As [`KeepEpoch`], but only for some tables and the ledger's own.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct KeepTables {
+    /// What to call the epoch.
+    pub name: String,
+    /// By their stored names.
+    pub tables: BTreeSet<String>,
+}
+
+impl JobCommand for KeepTables {
+    type Reply = Result<NamedEpoch, Refusal>;
+
+    fn apply_to(self, job_id: JobId, catalog: &mut Catalog, context: &Context) -> Self::Reply {
+        let KeepTables { name, mut tables } = self;
+        tables.remove(super::LOG_GAPS);
+        if let Some(unknown) = tables.iter().find(|&table| !catalog.jobs[job_id].ledger.tables.contains_key(table)) {
+            return Err(Refusal::NoSuchTable(unknown.clone()));
+        }
+        let named = KeepEpoch(name.clone()).apply_to(job_id, catalog, context)?;
+        catalog.jobs[job_id].ledger.name_limits.insert(name, tables);
+        Ok(named)
+    }
+}
+
 /// Takes a name away, and lets go of what only it needed.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct DropEpoch(pub String);
@@ -78,6 +105,7 @@ impl JobCommand for DropEpoch {
     type Reply = Result<(), Refusal>;
 
     fn apply_to(self, job_id: JobId, catalog: &mut Catalog, _: &Context) -> Self::Reply {
+        catalog.jobs[job_id].ledger.name_limits.remove(&self.0);
         catalog.jobs[job_id].ledger.names.remove(&self.0).ok_or(Refusal::NoSuchEpochName(self.0))?;
         catalog.readers.next_version();
         catalog.jobs[job_id].ledger.retire_runs(&mut catalog.readers);
@@ -108,12 +136,15 @@ impl JobQuery for ListNamedEpochs {
 
     fn answer_for(&self, job_id: JobId, Catalog { jobs, extents, .. }: &Catalog) -> Self::Reply {
         let ledger = &jobs[job_id].ledger;
-        let needed_by = |epoch| -> BTreeSet<_> {
-            let keyed = ledger.tables.values().filter(|table| table.schema.is_keyed());
-            keyed.flat_map(|table| table.merged_extents_at(epoch)).collect()
+        let needed_by = |epoch, limit: Option<&BTreeSet<String>>| -> BTreeSet<_> {
+            let tables = ledger.tables.values().filter(|table| table.schema.is_keyed() || table.expiry.is_some());
+            let kept = tables.filter(|table| limit.is_none_or(|limit| limit.contains(&table.schema.name)));
+            kept.flat_map(|table| table.merged_extents_at(epoch)).collect()
         };
-        let current = needed_by(ledger.head());
-        let extra = Vec::from_iter(ledger.names.values().map(|named| &needed_by(named.epoch) - &current));
+        let current = needed_by(ledger.head(), None);
+        let extra_of =
+            |(name, named): (_, &NamedEpoch)| &needed_by(named.epoch, ledger.name_limits.get(name)) - &current;
+        let extra = Vec::from_iter(ledger.names.iter().map(extra_of));
         let mut users = BTreeMap::<_, usize>::new();
         extra.iter().flatten().for_each(|&extent| *users.entry(extent).or_default() += 1);
         let room = |((name, named), extra): ((&String, &NamedEpoch), &BTreeSet<_>)| {

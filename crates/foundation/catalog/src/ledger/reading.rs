@@ -6,12 +6,13 @@
 //! voters keep nothing for a reader, and any leader can answer any page.
 
 use std::cmp::Reverse;
-use std::collections::{BTreeMap, BinaryHeap};
+use std::collections::{BTreeMap, BTreeSet, BinaryHeap};
 use std::sync::Arc;
+use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
-use super::{EpochRecord, Ledger, Run, RunId, Table, TableSchema, Version};
+use super::{EpochRecord, Ledger, NameLimits, Run, RunId, Table, TableSchema, TimeColumn, Version};
 use crate::incarnations::Gaps;
 use crate::job::Epoch;
 use crate::jobs::{JobId, Schema};
@@ -73,6 +74,23 @@ pub struct ViewUpdate {
     /// In a view of the first job: the added jobs, each with its latest epoch at this version.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub schemas: Vec<Schema>,
+    /// Those of `names` that keep only some tables.
+    #[serde(default)]
+    pub name_limits: NameLimits,
+    /// Every table whose rows expire.
+    #[serde(default)]
+    pub floors: BTreeMap<String, FloorUpdate>,
+}
+
+/// One table's [floors](super::Floors) in a [`ViewUpdate`].
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct FloorUpdate {
+    /// Which column they limit.
+    pub column: TimeColumn,
+    /// About for how long a row stays in the files.
+    pub lifetime: Duration,
+    /// The epochs that are new to the reader and in which the floor rose, with the seconds that it rose to. Oldest first.
+    pub steps: Vec<(Epoch, i64)>,
 }
 
 /// One table in a [`ViewUpdate`].
@@ -124,6 +142,8 @@ impl JobQuery for ReadView {
             gaps: catalog.gaps_of(job_id),
             schemas: if job_id == JobId::FIRST { catalog.schemas() } else { Vec::new() },
             next,
+            name_limits: ledger.name_limits.clone(),
+            floors: ledger.floors_between(self.head, head),
         })
     }
 
@@ -141,6 +161,15 @@ impl ReadView {
 }
 
 impl Ledger {
+    fn floors_between(&self, known: Epoch, last: Epoch) -> BTreeMap<String, FloorUpdate> {
+        let update = |table: &Table| {
+            let expiry = table.expiry.as_ref()?;
+            let (column, steps) = (expiry.floors.column, expiry.floors.steps_between(known, last));
+            Some((table.schema.name.clone(), FloorUpdate { column, lifetime: expiry.lifetime(self.retention), steps }))
+        };
+        self.tables.values().filter_map(update).collect()
+    }
+
     fn kept_after(&self, epoch: Epoch) -> impl Iterator<Item = Epoch> {
         let first = self.visible.partition_point(|visible| visible.epoch <= epoch.max(self.expired));
         self.visible.range(first..).map(|visible| visible.epoch)
@@ -196,5 +225,38 @@ impl JobQuery for CountRuns {
     fn answer_for(&self, job_id: JobId, catalog: &Catalog) -> Self::Reply {
         let ledger = &catalog.jobs[job_id].ledger;
         ledger.tables.iter().map(|(name, table)| (name.clone(), table.runs().cover(ledger.head()).count())).collect()
+    }
+}
+
+/// Asks how large each table is.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct MeasureTables;
+
+/// The size of one table.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct TableSize {
+    /// The rows in the files of the newest epoch. Those that are out of date or have expired count until they are merged.
+    pub rows: u64,
+    /// One replica of its merged files, for all epochs that can be read. Until then, files share their extents with other tables.
+    pub bytes: u64,
+}
+
+impl JobQuery for MeasureTables {
+    type Reply = BTreeMap<String, TableSize>;
+
+    fn answer_for(&self, job_id: JobId, Catalog { jobs, extents, .. }: &Catalog) -> Self::Reply {
+        let ledger = &jobs[job_id].ledger;
+        let size = |table: &Table| {
+            let used = BTreeSet::from_iter(table.all_merged_extents());
+            TableSize {
+                rows: table.runs().cover(ledger.head()).map(|run| run.rows).fold(0, u64::saturating_add),
+                bytes: used.into_iter().map(|extent| extents.confirmed_bytes(extent)).fold(0, u64::saturating_add),
+            }
+        };
+        ledger.tables.iter().map(|(name, table)| (name.clone(), size(table))).collect()
+    }
+
+    fn is_long(&self, _: &Catalog) -> bool {
+        true
     }
 }

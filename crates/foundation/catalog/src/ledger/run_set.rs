@@ -3,11 +3,11 @@
 //! A table has a run for each kept epoch, so there may be tens of thousands. Nothing here goes through them all: the work of
 //! each method follows the size of its result, and a clone shares the runs page by page.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::iter::successors;
 use std::sync::Arc;
 
-use super::{Bounds, Run, RunId, TableSchema};
+use super::{Bounds, DIRECTORY, EPOCH_OFFSETS, EPOCHS, LOG_GAPS, NameLimits, Run, RunId, TableSchema};
 use crate::job::Epoch;
 use crate::paged::PagedMap;
 
@@ -23,11 +23,46 @@ pub struct RunSet {
 }
 
 /// The epochs that readers can choose.
+#[derive(Default)]
 pub struct Readable {
     /// This epoch and all later ones.
     pub oldest_kept: Epoch,
     /// These too, however old they are.
     pub named: BTreeSet<Epoch>,
+    /// And for some tables these, whose names keep only them.
+    pub named_for: BTreeMap<String, BTreeSet<Epoch>>,
+}
+
+impl Readable {
+    /// The epochs from `oldest_kept` on, and those that have `names`.
+    pub fn new<'a>(oldest_kept: Epoch, names: impl Iterator<Item = (&'a String, Epoch)>, limits: &NameLimits) -> Self {
+        let mut readable = Readable { oldest_kept, ..Readable::default() };
+        for (name, epoch) in names {
+            let Some(tables) = limits.get(name) else {
+                readable.named.insert(epoch);
+                continue;
+            };
+            for table in tables.iter().map(String::as_str).chain([EPOCHS, EPOCH_OFFSETS, LOG_GAPS, DIRECTORY]) {
+                readable.named_for.entry(table.to_owned()).or_default().insert(epoch);
+            }
+        }
+        readable
+    }
+
+    /// The first epoch from `epoch` on as of which `table` can be read.
+    pub fn first_from(&self, table: &str, epoch: Epoch) -> Epoch {
+        self.first_named(table, epoch).into_iter().fold(self.oldest_kept.max(epoch), Epoch::min)
+    }
+
+    fn first_named(&self, table: &str, from: Epoch) -> Option<Epoch> {
+        self.named_for
+            .get(table)
+            .into_iter()
+            .chain([&self.named])
+            .filter_map(|it| it.range(from..).next())
+            .min()
+            .copied()
+    }
 }
 
 /// Sorts after all runs that begin at or before `epoch`, and before all others.
@@ -90,7 +125,8 @@ impl RunSet {
             around.retain(|&last| last >= epochs.last);
             // It serves the epochs from its own last one until that of the run around it.
             let needed = around.last().is_none_or(|&until| {
-                let is_named = is_keyed && readable.named.range(epochs.last..until).next().is_some();
+                let is_named =
+                    is_keyed && readable.first_named(&schema.name, epochs.last).is_some_and(|named| named < until);
                 is_named || (!merged && epochs.last >= oldest_kept)
             });
             around.extend((merged && needed).then_some(epochs.last));

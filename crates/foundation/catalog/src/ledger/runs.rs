@@ -27,6 +27,10 @@ pub struct Run {
     pub changed: Version,
     /// How many of its keys no earlier epoch had written, if a merge has counted them. Never in a table with deletes.
     pub added: Option<u64>,
+    /// The lowest time of its rows, the three quartiles and the highest, if it was merged once the table had a floor.
+    /// `NULL` counts as the highest time that there can be.
+    #[serde(default)]
+    pub quartiles: Option<[i64; 5]>,
 }
 
 /// Names a run within its table.

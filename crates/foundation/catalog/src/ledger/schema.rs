@@ -170,6 +170,8 @@ impl TableSchema {
 pub const EPOCHS: &str = "epochs";
 /// The table of the log offsets that each epoch covers.
 pub const EPOCH_OFFSETS: &str = "epoch_offsets";
+/// The table in which a job in SQL lists its views. It has one row, with all of them as a JSON array.
+pub const DIRECTORY: &str = "weir_sql_views";
 /// The table of the log offsets that were passed over after a loss.
 pub const LOG_GAPS: &str = "log_gaps";
 

@@ -7,7 +7,9 @@ use serde::{Deserialize, Serialize};
 
 use super::commit::VisibleEpoch;
 use super::prepare::Transaction;
-use super::{EpochDescription, EpochRecord, Ledger, NamedEpoch, Readers, Retention, Table, TransactionId, Version};
+use super::{
+    EpochDescription, EpochRecord, Ledger, NameLimits, NamedEpoch, Readers, Retention, Table, TransactionId, Version,
+};
 use crate::extents::ExtentId;
 use crate::job::{Epoch, Generation};
 use crate::sessions::SessionId;
@@ -33,6 +35,8 @@ pub(crate) struct StoredLedger {
     names: BTreeMap<String, NamedEpoch>,
     #[serde(default)]
     decided: Option<(Epoch, i64)>,
+    #[serde(default)]
+    name_limits: NameLimits,
 }
 
 impl StoredLedger {
@@ -54,6 +58,7 @@ impl StoredLedger {
             retired,
             last_retirement,
             names: ledger.names,
+            name_limits: ledger.name_limits,
             decided: ledger.decided,
         }
     }
@@ -73,6 +78,7 @@ impl StoredLedger {
             retention: self.retention,
             claims: self.claims,
             names: self.names,
+            name_limits: self.name_limits,
             decided: self.decided,
         };
         (ledger, Readers { version, pins, retired, last_retirement })

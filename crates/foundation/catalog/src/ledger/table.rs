@@ -5,8 +5,9 @@ use std::sync::Arc;
 
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
+use super::expiry::Expiry;
 use super::run_set::RunMap;
-use super::{Bounds, Readable, Run, RunId, RunSet, TableSchema, Version};
+use super::{Bounds, Floors, Readable, Readers, Run, RunId, RunSet, TableSchema, Version};
 use crate::extents::{ExtentId, Extents};
 use crate::job::Epoch;
 
@@ -19,6 +20,8 @@ pub(super) struct Table {
     /// The extents that the other runs retain, each with the last epoch that uses it. Successive epochs use the
     /// same extents, so a list for each run would repeat every writer's extent thousands of times.
     epoch_extents: BTreeMap<ExtentId, Epoch>,
+    #[serde(default)]
+    pub expiry: Option<Expiry>,
 }
 
 /// It is stored as a list of the runs.
@@ -32,7 +35,11 @@ struct VersionedRuns {
 impl Table {
     pub fn new(schema: TableSchema) -> Self {
         let (runs, merged_extents, epoch_extents) = Default::default();
-        Self { schema, runs, merged_extents, epoch_extents }
+        Self { schema, runs, merged_extents, epoch_extents, expiry: None }
+    }
+
+    pub fn floors(&self) -> Option<&Floors> {
+        self.expiry.as_ref().map(|expiry| &expiry.floors)
     }
 
     pub fn runs(&self) -> &RunSet {
@@ -64,7 +71,7 @@ impl Table {
     }
 
     pub fn references(&self) -> impl Iterator<Item = ExtentId> {
-        self.merged_extents.iter().flat_map(|(_, extents)| extents).chain(self.epoch_extents.keys()).copied()
+        self.all_merged_extents().chain(self.epoch_extents.keys().copied())
     }
 
     /// Adds what an epoch committed, or gives such a run other files with the same rows. Reading it takes `used`.
@@ -79,21 +86,34 @@ impl Table {
         self.runs.put(Arc::new(run));
     }
 
-    /// Adds a new merged run, whose files and indexed files lie in `used`.
-    pub fn add_merged(&mut self, run: Run, mut used: BTreeSet<ExtentId>, extents: &mut Extents) {
+    /// Adds a merged run, whose files and indexed files lie in `used`. If it replaces one, `readers` get that one's extents.
+    pub fn add_merged(&mut self, run: Run, used: BTreeSet<ExtentId>, extents: &mut Extents, readers: &mut Readers) {
         used.iter().for_each(|&extent| extents.retain(extent));
-        used.extend(self.merged_extents.remove(&epochs_of(&run)).unwrap_or_default());
-        self.merged_extents.insert(epochs_of(&run), used);
+        self.merged_extents.insert(epochs_of(&run), used).into_iter().flatten().for_each(|old| readers.retire(old));
         self.runs.put(Arc::new(run));
     }
 
     /// The extents of the merged runs that make up the table as of `epoch`.
     pub fn merged_extents_at(&self, epoch: Epoch) -> impl Iterator<Item = ExtentId> {
-        self.runs.set.merged_cover(epoch).filter_map(|run| self.merged_extents.get(&epochs_of(run))).flatten().copied()
+        let floor = self.floors().and_then(|floors| floors.at(epoch));
+        let cover = self.runs.set.merged_cover(if self.schema.is_keyed() { epoch } else { Epoch(u64::MAX) });
+        let is_needed =
+            move |run: &Run| run.id.epochs.first <= epoch && !floor.is_some_and(|it| it.is_above(&self.schema, run));
+        cover
+            .filter(move |run| is_needed(run))
+            .filter_map(|run| self.merged_extents.get(&epochs_of(run)))
+            .flatten()
+            .copied()
+    }
+
+    /// The extents of all its merged runs, whichever epochs need them.
+    pub fn all_merged_extents(&self) -> impl Iterator<Item = ExtentId> {
+        self.merged_extents.iter().flat_map(|(_, extents)| extents).copied()
     }
 
     /// Drops the runs that no read as of a `readable` epoch uses. Returns the extents to release.
     pub fn retire(&mut self, readable: &Readable) -> Vec<ExtentId> {
+        self.expiry.iter_mut().for_each(|expiry| expiry.floors.retire(&self.schema.name, readable));
         let retired = self.runs.set.retire(&self.schema, readable);
         retired.iter().for_each(|run| _ = self.runs.by_version.remove(&(run.changed, run.id)));
         let merged = retired.iter().filter(|run| run.id.merged);

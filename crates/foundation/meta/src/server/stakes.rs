@@ -35,9 +35,10 @@ impl Stake {
             AllocateExtent(_) | ConfirmSpan(_) | DropHold(_) | Prepare(_) => Stake::Step,
             Doubt(_) | JoinAsStore(_) | StoreReady(_) | GiveUpOnStore(_) | ReportDamage(_) | ClaimRepairs(_)
             | FinishRepair(_) | AbandonRepair(_) | ClaimMoves(_) | NarrowJobHold(_) | SpreadLeaders(_) | Declare(_)
-            | Fence(_) | Abort(_) | Pin(_) | Unpin(_) | Claim(_) | Abandon(_) | InstallMerge(_) | InstallArchive(_)
-            | ClaimJob(_) | OfferFirstProgram(_) | WriteDiary(_) | AllocateObject(_) | ClaimObjects(_) | Enact(_)
-            | Restarted(_) | Quarantine(_) | GiveWay(_) | OpenSinks(_) | CloseSinks(_) => Stake::Housekeeping,
+            | Fence(_) | Abort(_) | Pin(_) | Unpin(_) | Claim(_) | Abandon(_) | InstallMerge(_) | ClaimRun(_)
+            | InstallTrimmed(_) | InstallArchive(_) | ClaimJob(_) | OfferFirstProgram(_) | WriteDiary(_)
+            | AllocateObject(_) | ClaimObjects(_) | Enact(_) | Restarted(_) | Quarantine(_) | GiveWay(_)
+            | OpenSinks(_) | CloseSinks(_) => Stake::Housekeeping,
             DeclareInputs(_) | CountRefusals(_) | MergeSequences(_) | Rewrite(_) | Recode(_) => Stake::Housekeeping,
             GrowDictionaries(_) | ReserveOffload(_) | OfferObject(_) => Stake::Housekeeping,
             MarkIdle(_) | ConfigureTopic(_) | DeleteTopic(_) | DeleteRecords(_) | ChangeTopic(_) => Stake::Promise,
@@ -83,6 +84,9 @@ impl Stake {
             | KeepLatestCheckpoint(_)
             | DeleteSavepoint(_)
             | KeepEpoch(_)
+            | KeepTables(_)
+            | Retain(_)
+            | StopFloor(_)
             | DropEpoch(_)
             | ChangePlan(_)
             | Found(_)

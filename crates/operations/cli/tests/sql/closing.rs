@@ -20,11 +20,15 @@ const SET_UP: &str = r#"printf -- '-1\tprices\t1\t0\t{"tariff":1,"from":0,"until
 
 /// Sends what the shell `script` prints, and waits until `bills` has so many `readings` for each of the `$meters`.
 fn load(cluster: &LocalCluster, script: &str, readings: u32) {
-    let script = format!("meters=$(seq {METERS}); {script}");
-    let load =
-        Command::new(WEIR).args(["load", "--dir", ".", "--workload", &script]).current_dir(cluster.dir()).output();
-    assert!(load.as_ref().unwrap().status.success(), "{load:?}");
+    send(cluster, &format!("meters=$(seq {METERS}); {script}"));
     wait_for(cluster, &format!("SELECT sum(readings) = {} FROM bills", METERS * readings));
+}
+
+/// Sends what the shell `script` prints.
+pub(super) fn send(cluster: &LocalCluster, script: &str) {
+    let load =
+        Command::new(WEIR).args(["load", "--dir", ".", "--workload", script]).current_dir(cluster.dir()).output();
+    assert!(load.as_ref().unwrap().status.success(), "{load:?}");
 }
 
 fn readings(times: &str) -> String {
@@ -32,7 +36,7 @@ fn readings(times: &str) -> String {
     format!("for m in $meters; do for at in {times}; do printf {line}; done; done")
 }
 
-fn wait_for(cluster: &LocalCluster, condition: &str) {
+pub(super) fn wait_for(cluster: &LocalCluster, condition: &str) {
     let (mut client, started) = (Client::connect(&cluster.ledger()[0].to_string()), Instant::now());
     while client.query(condition).rows != ["t"] {
         assert!(started.elapsed() < Duration::from_secs(90), "still not true: {condition}");

@@ -15,6 +15,7 @@ mod fixture;
 mod large;
 mod limits;
 mod lookups;
+mod retention;
 mod sessions;
 mod statements;
 mod topics;

@@ -156,11 +156,19 @@ pub(crate) fn is_expired(error: &anyhow::Error) -> bool {
     error.downcast_ref::<tokio_postgres::Error>().and_then(|error| error.code()) == Some(&SqlState::SNAPSHOT_TOO_OLD)
 }
 
+/// Whether the ledger has no table, or no schema, of a name that the query has.
+pub(crate) fn is_unknown_table(error: &anyhow::Error) -> bool {
+    let state = error.downcast_ref::<tokio_postgres::Error>().and_then(|error| error.code());
+    state.is_some_and(|state| [SqlState::UNDEFINED_TABLE, SqlState::INVALID_SCHEMA_NAME].contains(state))
+}
+
 /// Whether another node, or a later try, might succeed.
 fn may_pass(error: &anyhow::Error) -> bool {
     match error.downcast_ref::<tokio_postgres::Error>() {
         // The classes of errors in the login, the statement or its data.
-        Some(error) => error.code().is_none_or(|state| !["0A", "22", "28", "42", "72"].contains(&&state.code()[..2])),
+        Some(error) => {
+            error.code().is_none_or(|state| !["0A", "22", "28", "3F", "42", "72"].contains(&&state.code()[..2]))
+        }
         None => error.is::<tokio::time::error::Elapsed>(),
     }
 }

@@ -127,7 +127,7 @@ pub fn carry_on(
     let mut check_tables = |verdict: &mut Verdict, oracle: &Oracle, epoch| {
         for piece in pieces.extract_if(.., |piece| piece.epoch == epoch) {
             verdict.bills += piece.rows.bills.len();
-            verdict.differences.append(oracle.check_piece_of_tables(piece.part, piece.rows));
+            verdict.differences.append(oracle.check_piece_from(piece.part, piece.rows, piece.first_start));
         }
     };
     check_tables(&mut verdict, &oracle, first);

@@ -3,7 +3,10 @@
 use anyhow::{Context, Result, bail};
 use weir_oracle::{BillRow, HeldRow, IntervalRow, Part, Position, RejectRow, Rows};
 
-use crate::ledger::{Ledger, Row, is_expired};
+use crate::ledger::{Ledger, Row, is_expired, is_unknown_table};
+
+const FLOORS: &str = "SELECT floor_seconds, table_name || '.' || column_name, 'floors' FROM weir.table_floors \
+                      WHERE table_name IN ('bills', 'intervals');";
 
 pub(super) struct Fetched {
     pub rows: Rows,
@@ -28,14 +31,23 @@ pub(super) struct Piece {
     pub part: Part,
     pub epoch: u64,
     pub rows: Rows,
+    /// The floor of `intervals`: those that start earlier have expired.
+    pub first_start: i64,
 }
 
 /// The transaction is one message, so that another node can start it over.
 pub(super) async fn fetch_piece(ledger: &mut Ledger, part: Part) -> Result<Piece> {
     let select = selects(|table, key| format!("{table} WHERE {}", within(part, key)));
-    let sql = format!("BEGIN; SELECT max(epoch), 'epochs' FROM epochs; {select}; COMMIT");
-    let (epoch, rows) = gather(ledger.scan(&sql, Line::read).await?);
-    Ok(Piece { part, epoch: epoch.context("the ledger does not say which epoch it shows")?, rows })
+    let floors = match ledger.query(FLOORS, |_| Ok(())).await {
+        // PostgreSQL has no floors, and neither has Weir 0.3.0.
+        Err(error) if is_unknown_table(&error) => "",
+        outcome => outcome.map(|_| FLOORS)?,
+    };
+    let sql = format!("BEGIN; SELECT max(epoch), 'epochs' FROM epochs; {floors} {select}; COMMIT");
+    let lines = ledger.scan(&sql, Line::read).await?;
+    let floor = lines.iter().find_map(|line| if let Line::Floor(floor) = line { Some(*floor) } else { None });
+    let ((epoch, rows), first_start) = (gather(lines), floor.unwrap_or(i64::MIN));
+    Ok(Piece { part, epoch: epoch.context("the ledger does not say which epoch it shows")?, rows, first_start })
 }
 
 /// A query of each keyed table. `source` gives the rows for a table and its first key.
@@ -52,6 +64,7 @@ fn selects(source: impl Fn(&str, &str) -> String) -> String {
 /// A row of any table, which its last column names.
 enum Line {
     Epoch(u64),
+    Floor(i64),
     Bill(BillRow),
     Interval(IntervalRow),
     Held(HeldRow),
@@ -61,6 +74,10 @@ impl Line {
     fn read(row: &Row) -> Result<Line> {
         Ok(match row.last_text() {
             Some("epochs") => Line::Epoch(row.get(0)?),
+            Some("floors") => match row.get::<String>(1)?.as_str() {
+                "intervals.start" => Line::Floor(row.get(0)?),
+                column => bail!("rows expire by {column}, which is no time, so the table cannot be checked"),
+            },
             Some("bills") => Line::Bill(bill(row)?),
             Some("intervals") => Line::Interval(interval(row)?),
             Some("held") => Line::Held(held(row)?),
@@ -74,6 +91,7 @@ fn gather(lines: Vec<Line>) -> (Option<u64>, Rows) {
     for line in lines {
         match line {
             Line::Epoch(epoch) => shown = Some(epoch),
+            Line::Floor(_) => {}
             Line::Bill(row) => rows.bills.push(row),
             Line::Interval(row) => rows.intervals.push(row),
             Line::Held(row) => rows.held.push(row),

@@ -10,6 +10,7 @@ mod pages;
 mod plan;
 mod sql;
 mod status;
+pub(crate) mod tables;
 mod topics;
 
 use crate::Routes;
@@ -26,6 +27,7 @@ const AREAS: &[fn(Routes) -> Routes] = &[
     plan::routes,
     sql::routes,
     status::routes,
+    tables::routes,
     topics::routes,
 ];
 

@@ -13,7 +13,6 @@ use tokio::time::timeout;
 use tokio_postgres::{Client, SimpleQueryMessage};
 use weir_clients::{Access, LedgerConnection};
 use weir_cluster::Role;
-use weir_runtime::Address;
 
 use crate::guard::{Turn, User, claim};
 use crate::{Body, Bridge, Failure, Reply, Routes};
@@ -51,6 +50,18 @@ async fn run(
     // The ledger judges a user's rights, so the query runs under that login. Only the trusted have none.
     let login = claim(&headers).filter(|(name, _)| *name == user.0);
     let _turn = Turn::take(user)?;
+    let client = connect_to_ledger(&bridge, login).await?;
+    // The ledger's own limit frees the ledger, but a statement can change it. So there is one here too.
+    let answer = timeout(LONGEST_QUERY + Duration::from_secs(1), query(&client, &question.sql)).await;
+    let answer = answer.map_err(|_| anyhow!("the query took more than {LONGEST_QUERY:?}: use psql for it"))?;
+    Ok(Json(answer.map_err(explain)?))
+}
+
+/// To this machine's node, or else another. Without a `login`, it has all rights.
+pub(super) async fn connect_to_ledger(
+    bridge: &Bridge,
+    login: Option<(String, String)>,
+) -> Result<LedgerConnection, Failure> {
     let (access, nodes) = bridge
         .ask(async |site| {
             let (config, own) = (site.config(), site.machine().address(Role::Ledger));
@@ -60,18 +71,6 @@ async fn run(
         })
         .await?;
     let nodes = nodes.context("this job writes to PostgreSQL and not to Weir's ledger: ask that server")?;
-    let client = connect(&access, login, &nodes).await?;
-    // The ledger's own limit frees the ledger, but a statement can change it. So there is one here too.
-    let answer = timeout(LONGEST_QUERY + Duration::from_secs(1), query(&client, &question.sql)).await;
-    let answer = answer.map_err(|_| anyhow!("the query took more than {LONGEST_QUERY:?}: use psql for it"))?;
-    Ok(Json(answer.map_err(explain)?))
-}
-
-async fn connect(
-    access: &Access,
-    login: Option<(String, String)>,
-    nodes: &[Address],
-) -> Result<LedgerConnection, Failure> {
     let mut last = anyhow!("the cluster has none");
     for node in nodes.iter().take(MOST_NODES_TRIED) {
         match timeout(CONNECT_PATIENCE, access.connect_to_ledger_as(login.clone(), node)).await {
@@ -105,6 +104,18 @@ async fn query(client: &Client, sql: &str) -> Result<Answer, tokio_postgres::Err
         }
     }
     Ok(answer)
+}
+
+/// The first cells of all rows that the statements in `sql` give, as text.
+pub(super) async fn rows_of<const CELLS: usize>(
+    client: &Client,
+    sql: &str,
+) -> anyhow::Result<Vec<[Option<String>; CELLS]>> {
+    let cells = |message| {
+        let SimpleQueryMessage::Row(row) = message else { return None };
+        Some(std::array::from_fn(|column| row.try_get(column).ok().flatten().map(str::to_owned)))
+    };
+    Ok(client.simple_query(sql).await.map_err(explain)?.into_iter().filter_map(cells).collect())
 }
 
 fn explain(error: tokio_postgres::Error) -> anyhow::Error {

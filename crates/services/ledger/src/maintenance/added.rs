@@ -17,24 +17,27 @@ const MOST_OLDER_ROWS: u64 = 16;
 
 impl Maintainer {
     /// For the `files` that were made of `inputs`. `None` if it is not worth finding out.
+    ///
+    /// The merge `is_trimmed` if it may have left out expired rows.
     pub(super) async fn count_added(
         &self,
         snapshot: &Snapshot,
         table: &TableView,
         inputs: &[&Run],
         files: &[Listed],
+        is_trimmed: bool,
     ) -> Result<Option<u64>, ReadError> {
         let older = Vec::from_iter(table.current().iter().map(Arc::as_ref).take_while(|run| run.id != inputs[0].id));
         let rows = |files: &[Listed]| files.iter().map(|listed| listed.file.rows).sum::<u64>();
         if table.schema.deletes || !table.schema.is_keyed() {
             return Ok(None);
-        } else if older.is_empty() {
+        } else if older.iter().all(|run| run.rows == 0) || files.is_empty() {
             return Ok(Some(rows(files)));
-        } else if let Some(added) = inputs.iter().map(|run| run.added).sum() {
+        } else if let Some(added) = inputs.iter().map(|run| run.added.filter(|_| !is_trimmed)).sum() {
             return Ok(Some(added));
         }
         // A run that has hidden much of its inputs will soon be hidden itself.
-        let has_shrunk = 10 * rows(files) < 9 * inputs.iter().map(|run| run.rows).sum::<u64>();
+        let has_shrunk = !is_trimmed && 10 * rows(files) < 9 * inputs.iter().map(|run| run.rows).sum::<u64>();
         let ranks = files.iter().map(|listed| listed.file.ranks).collect::<Option<Vec<_>>>().and_then(Bounds::around);
         let Some(ranks) = ranks.filter(|_| !has_shrunk) else { return Ok(None) };
         let may_share = |file: &File| file.ranks.is_none_or(|own| own.overlaps(ranks));
@@ -56,6 +59,7 @@ impl Maintainer {
             epochs: None,
             keys: None,
             hides_deleted: false,
+            floor: None,
         };
         let stream = Stream::from(first_rows(layers.chain([(own, false)])));
         let Piece { reads, mut decoder } = plan_piece(selection, &[stream], None, &Slices::all(1));

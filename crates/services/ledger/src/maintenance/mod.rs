@@ -1,10 +1,11 @@
 //! Compaction, in the background of every ledger process.
 //!
-//! Each process looks for work now and then, claims it in the catalog, and installs the result. Expiry needs no
-//! process: the catalog drops what has expired whenever an epoch becomes visible.
+//! Each process looks for work now and then, claims it in the catalog, and installs the result. Old epochs need no
+//! process: the catalog drops what has expired whenever an epoch becomes visible. Rows below a table's floor leave in merges.
 
 mod added;
 mod cutter;
+mod expiry;
 mod locality;
 mod policy;
 mod readback;
@@ -18,12 +19,12 @@ use std::time::Duration;
 
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use weir_catalog::jobs::JobId;
-use weir_catalog::ledger::{Abandon, Claims, EPOCH_OFFSETS, EPOCHS, Refusal, RunId};
+use weir_catalog::ledger::{Abandon, ClaimRun, Claims, EPOCH_OFFSETS, EPOCHS, Refusal, RunId};
 use weir_catalog::settings::{LedgerFiles, ReadSettings};
 use weir_meta::Meta;
 use weir_runtime::Host;
 use weir_runtime::faults::reached;
-use weir_store::{Appender, Haste, Store};
+use weir_store::{Appender, AppenderOptions, Haste, Store};
 
 use crate::DIRECTORY;
 use crate::read::{Reader, Snapshot};
@@ -110,19 +111,30 @@ struct Maintainer {
     store: Store,
     settings: Settings,
     /// One for each table, so that a small file that stays does not keep an extent of large ones that have gone.
-    /// And one more if its files go to the bucket first.
-    appenders: RefCell<BTreeMap<(String, bool), Rc<Appender>>>,
+    appenders: RefCell<BTreeMap<AppenderKey, Rc<Appender>>>,
     /// The merges that it has left to nearer nodes at its last look, and at the one before. It waits no longer than that.
     left: RefCell<[Merges; 2]>,
+    /// A table that has just got a floor may have hours of work, which must not hold up the usual merges.
+    floor_slot: Arc<Semaphore>,
 }
 
+/// A table, whether its files go to the bucket first, and for how long its merges share an extent.
+type AppenderKey = (String, bool, Duration);
 /// Each by its table and its first input.
 type Merges = BTreeSet<(String, Option<RunId>)>;
 
 impl Maintainer {
     fn new(reader: &Reader, meta: Meta, settings: &Settings) -> Rc<Maintainer> {
         let ((host, _, store), (appenders, left)) = (reader.handles(), Default::default());
-        Rc::new(Maintainer { host, meta, store, settings: settings.clone(), appenders, left })
+        Rc::new(Maintainer {
+            host,
+            meta,
+            store,
+            settings: settings.clone(),
+            appenders,
+            left,
+            floor_slot: Arc::new(Semaphore::new(1)),
+        })
     }
 
     async fn look_for_work(self: &Rc<Self>, snapshot: Snapshot, slots: &Arc<Semaphore>) {
@@ -134,7 +146,9 @@ impl Maintainer {
             let key = (work.claim.table.clone(), work.inputs.first().map(|run| run.id));
             if !earlier.contains(&key) && locality::is_nearer_to_others(&self.meta, &work).await {
                 left.insert(key);
-            } else if let Ok(slot) = Arc::clone(slots).try_acquire_owned() {
+            } else if let Ok(slot) =
+                Arc::clone(if work.is_for_floor { &self.floor_slot } else { slots }).try_acquire_owned()
+            {
                 let (meta, performing) = (self.meta.clone(), Rc::clone(self).perform(snapshot.clone(), work, slot));
                 self.host.spawn(async move { _ = meta.while_job_exists(performing).await }).detach();
             }
@@ -143,7 +157,11 @@ impl Maintainer {
     }
 
     async fn perform(self: Rc<Self>, snapshot: Snapshot, work: Work, _slot: OwnedSemaphorePermit) {
-        if self.meta.execute(work.claim.clone()).await.is_err() {
+        let claimed = match work.replaces() {
+            Some(changed) => self.meta.execute(ClaimRun { claim: work.claim.clone(), changed }).await,
+            None => self.meta.execute(work.claim.clone()).await,
+        };
+        if claimed.is_err() {
             return;
         }
         let outcome = match work.inputs.is_empty() {
@@ -162,18 +180,23 @@ impl Maintainer {
         self.meta.execute(Abandon(work.claim)).await;
     }
 
-    async fn appender(&self, table: &str) -> Rc<Appender> {
+    /// Its extents are shared with the table's other merges for `shared_for`, if at all.
+    async fn appender(&self, table: &str, shared_for: Option<Duration>) -> Rc<Appender> {
         let uses_bucket = self.uses_bucket(table).await;
         if uses_bucket {
             self.store
                 .set_object_reader(readback::other_nodes(self.host.clone(), self.meta.of_job(JobId::FIRST)))
                 .await;
         }
-        let new = || match self.store.appender(EXTENTS) {
+        let new = || match self
+            .store
+            .appender(AppenderOptions { roll_age: shared_for.unwrap_or(EXTENTS.roll_age), ..EXTENTS })
+        {
             appender if uses_bucket => Rc::new(appender.bucket_first(Haste::Background).for_ledger()),
             appender => Rc::new(appender.yielding()),
         };
-        Rc::clone(self.appenders.borrow_mut().entry((table.into(), uses_bucket)).or_insert_with(new))
+        let Some(age) = shared_for else { return new() };
+        Rc::clone(self.appenders.borrow_mut().entry((table.into(), uses_bucket, age)).or_insert_with(new))
     }
 
     /// The ledger's own tables are small, and tell clients how far the job has got even while the bucket is away.

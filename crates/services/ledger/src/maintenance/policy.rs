@@ -4,8 +4,9 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use weir_catalog::job::Epoch;
-use weir_catalog::ledger::{Bounds, Claim, EPOCHS, Run};
+use weir_catalog::ledger::{Bounds, Claim, EPOCHS, Run, Version};
 
+use super::expiry;
 use crate::read::View;
 
 /// A merge takes at least this many runs. More would save rewriting, and make reads open more files.
@@ -38,6 +39,20 @@ pub(super) struct Work {
     pub claim: Claim,
     /// The runs to merge. If there are none, the work is to archive the records of the claimed epochs.
     pub inputs: Vec<Arc<Run>>,
+    /// Whether the table's floor asks for it. Readers do not wait for such work.
+    pub is_for_floor: bool,
+}
+
+impl Work {
+    /// If it writes one merged run again, without its expired rows: the [`Run::changed`] of that.
+    pub fn replaces(&self) -> Option<Version> {
+        (self.is_for_floor && self.inputs.len() == 1).then(|| self.inputs[0].changed)
+    }
+
+    fn merging(table: &str, inputs: &[Arc<Run>]) -> Option<Work> {
+        let epochs = Bounds::around(inputs.iter().map(|run| run.id.epochs))?;
+        Some(Work { claim: Claim { table: table.into(), epochs }, inputs: inputs.to_vec(), is_for_floor: false })
+    }
 }
 
 /// The work that is due and that no claim stands in the way of.
@@ -50,6 +65,8 @@ pub(super) fn due(view: &View, claims: &[Claim]) -> Vec<Work> {
     for (name, table) in &view.tables {
         let current = table.current();
         let free = &current[current.partition_point(|run| run.id.epochs.first <= claimed(name))..];
+        let expiry::Plan { rewrites, closed } = expiry::plan(view, table);
+        let open = &free[free.len().saturating_sub(current.len() - closed)..];
         let named = view.names.values().copied().filter(|_| table.schema.is_keyed());
         let chosen = match before_a_name(current, named) {
             Some(runs) if runs.start >= current.len() - free.len() => &current[runs],
@@ -59,18 +76,21 @@ pub(super) fn due(view: &View, claims: &[Claim]) -> Vec<Work> {
                 let named = view.names.values().copied();
                 &later[before_a_name(later, named).unwrap_or_else(|| choose(later, view.expired))]
             }
-            None => &free[choose(free, view.expired)],
+            None => &open[choose(open, view.expired)],
         };
-        let inputs = oldest_that_fit(chosen).to_vec();
-        if let Some(epochs) = Bounds::around(inputs.iter().map(|run| run.id.epochs)) {
-            work.push(Work { claim: Claim { table: name.clone(), epochs }, inputs });
+        work.extend(Work::merging(name, oldest_that_fit(chosen)));
+        for rewrite in rewrites.into_iter().filter_map(|runs| Work::merging(name, &current[runs])) {
+            let mut taken = claims.iter().chain(work.iter().map(|it: &Work| &it.claim));
+            if !taken.any(|claim| claim.table == *name && claim.epochs.overlaps(rewrite.claim.epochs)) {
+                work.push(Work { is_for_floor: true, ..rewrite });
+            }
         }
     }
     let records = &view.unarchived;
     let offsets: usize = records.iter().map(|record| record.offsets.len()).sum();
     if (records.len() >= MOST_RECORDS || offsets >= MOST_OFFSETS) && claimed(EPOCHS) < records[0].epoch {
         let epochs = Bounds { first: records[0].epoch, last: view.head };
-        work.push(Work { claim: Claim { table: EPOCHS.into(), epochs }, inputs: Vec::new() });
+        work.push(Work { claim: Claim { table: EPOCHS.into(), epochs }, inputs: Vec::new(), is_for_floor: false });
     }
     work
 }
@@ -212,13 +232,21 @@ fn is_whole_merge_near(runs: &[Arc<Run>]) -> bool {
 #[cfg(test)]
 mod tests {
     use weir_catalog::extents::{ExtentId, Span};
-    use weir_catalog::ledger::{File, RunId, Version};
+    use weir_catalog::ledger::{File, RunId};
 
     use super::*;
 
     fn run(rows: u64) -> Arc<Run> {
         let id = RunId { epochs: Bounds::only(Epoch(1)), merged: true };
-        Arc::new(Run { id, rows, overlapping: false, files: Vec::new(), changed: Version(0), added: None })
+        Arc::new(Run {
+            id,
+            rows,
+            overlapping: false,
+            files: Vec::new(),
+            changed: Version(0),
+            added: None,
+            quartiles: None,
+        })
     }
 
     /// The most runs at any time, and the rows rewritten for each row written, when a table holds `most_rows`.

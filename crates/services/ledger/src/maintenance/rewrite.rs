@@ -6,16 +6,20 @@ use bytes::Bytes;
 use futures::{StreamExt, stream};
 use tokio::sync::oneshot;
 use weir_catalog::extents::Span;
-use weir_catalog::ledger::{EPOCH_OFFSETS, EPOCHS, File, InstallArchive, InstallMerge, Refusal, Run, TableSchema};
-use weir_runtime::faults::{crash_point, planted};
+use weir_catalog::ledger::{
+    EPOCH_OFFSETS, EPOCHS, File, InstallArchive, InstallMerge, InstallTrimmed, Refusal, Run, TableSchema,
+};
+use weir_runtime::faults::{crash_point, planted, reached};
 
 use super::Maintainer;
 use super::cutter::Cutter;
+use super::expiry::{Sample, extent_age};
 use super::policy::Work;
 use crate::column::Batch;
 use crate::error::ReadError;
 use crate::file::{FileSink, Listed, stored_columns};
 use crate::read::{Input, Piece, Role, Selection, Slices, Snapshot, Stream, objects_of, plan_piece, record_columns};
+use crate::write::EXTENTS;
 
 /// A run with more files than this lists them in indexes, to keep the catalog small.
 const MOST_UNINDEXED_FILES: usize = 2;
@@ -35,6 +39,8 @@ impl Maintainer {
     pub(super) async fn merge(&self, snapshot: &Snapshot, work: &Work) -> Result<(), Failure> {
         let table = &snapshot.view().tables[&work.claim.table];
         let inputs: Vec<&Run> = work.inputs.iter().map(Arc::as_ref).collect();
+        let floor = snapshot.view().droppable(table, work.claim.epochs);
+        let floor = floor.filter(|floor| inputs.iter().any(|run| floor.may_cut(&table.schema, run)));
         let selection = Selection {
             schema: Arc::clone(&table.schema),
             tokenizer: self.meta.tokenizer(),
@@ -43,20 +49,28 @@ impl Maintainer {
             keys: None,
             // A delete must stay for as long as an older run may have its key.
             hides_deleted: inputs[0].id == table.current()[0].id || planted("ledger-forgets-deletes"),
+            floor,
         };
         let role = if table.schema.is_keyed() { Role::Merged } else { Role::Alone };
-        let files = snapshot.files(&table.schema, &inputs, |_| true).await?;
+        let is_gone = floor.is_some_and(|floor| inputs.iter().all(|run| floor.is_above(&table.schema, run)));
+        let is_wanted = |file: &File| !is_gone && !floor.is_some_and(|floor| floor.is_above_file(&table.schema, file));
+        let files = snapshot.files(&table.schema, &inputs, is_wanted).await?;
         // A merge reads all writers' files a little at a time, which would take many requests for each of their objects.
         let of_writers = inputs.iter().zip(&files).filter(|(run, _)| !run.id.merged).flat_map(|(_, files)| files);
         snapshot.store().prefetch(objects_of(of_writers)).await;
         let stream = Stream::from(Vec::from_iter(files.into_iter().flatten().map(|listed| Input { listed, role })));
-        let appender = self.appender(&work.claim.table).await;
+        // What stays for long must not keep an extent of files that are about to go.
+        let appender = self.appender(&work.claim.table, (!work.is_for_floor).then(|| extent_age(table))).await;
+        if work.replaces().is_some() {
+            reached(if is_gone { "ledger-drops-an-expired-run" } else { "ledger-trims-a-run" });
+        }
         let mut sink = FileSink::new(&appender);
-        self.rewrite(snapshot, plan_piece(selection, &[stream], None, &Slices::all(1)), &table.schema, &mut sink)
-            .await?;
+        let sample = table.floors.as_ref().map(|it| Sample::new(it.column, inputs.iter().map(|run| run.rows).sum()));
+        let piece = plan_piece(selection, &[stream], None, &Slices::all(1));
+        let sample = self.rewrite(snapshot, piece, &table.schema, sample, &mut sink).await?;
 
         let mut files = sink.finish().await;
-        let added = self.count_added(snapshot, table, &inputs, &files).await?;
+        let added = self.count_added(snapshot, table, &inputs, &files, floor.is_some()).await?;
         let stays_as_changes = |run: &&Run| table.schema.is_keyed() && !run.id.merged;
         let indexed = inputs.iter().copied().filter(stays_as_changes);
         let indexed: Vec<_> = indexed.filter(|run| run.files.len() > MOST_UNINDEXED_FILES).collect();
@@ -69,7 +83,7 @@ impl Maintainer {
             }
         }
         let mut indexes = sink.finish().await.into_iter().map(|index| index.file);
-        let install = InstallMerge {
+        let merge = InstallMerge {
             table: work.claim.table.clone(),
             inputs: inputs.iter().map(|run| run.id).collect(),
             indexes: indexed.iter().map(|run| run.id).zip(indexes.by_ref()).collect(),
@@ -78,13 +92,19 @@ impl Maintainer {
             written: sink.written(),
         };
         crash_point("ledger-before-install-merge");
-        self.meta.execute(install).await?;
+        match sample.map(Sample::quartiles) {
+            None => self.meta.execute(merge).await?,
+            Some(quartiles) => {
+                let floor = floor.map(|floor| floor.seconds);
+                self.meta.execute(InstallTrimmed { merge, floor, quartiles, replaces: work.replaces() }).await?
+            }
+        }
         crash_point("ledger-after-install-merge");
         Ok(())
     }
 
     pub(super) async fn archive(&self, snapshot: &Snapshot, work: &Work) -> Result<(), Failure> {
-        let (view, appender) = (snapshot.view(), self.appender(EPOCHS).await);
+        let (view, appender) = (snapshot.view(), self.appender(EPOCHS, Some(EXTENTS.roll_age)).await);
         let mut sink = FileSink::new(&appender);
         let [epochs, offsets] = [EPOCHS, EPOCH_OFFSETS].map(|name| {
             let columns = record_columns(name, &view.unarchived).expect("this table is made of records");
@@ -108,21 +128,25 @@ impl Maintainer {
         snapshot: &Snapshot,
         Piece { reads, decoder }: Piece,
         schema: &Arc<TableSchema>,
+        sample: Option<Sample>,
         sink: &mut FileSink<'_>,
-    ) -> Result<(), ReadError> {
-        let mut state = (decoder, Cutter::new(schema, self.meta.tokenizer()));
+    ) -> Result<Option<Sample>, ReadError> {
+        let mut state = (decoder, Cutter::new(schema, self.meta.tokenizer()), sample);
         let mut fetched = self.fetch(snapshot, reads);
         while let Some(bytes) = fetched.next().await.transpose()? {
             // A file's rows are in order, so none goes on into the next pass.
             let ends_file = state.0.is_ending_pass();
+            let cut = move || {
+                let batch = state.0.decode(bytes).inspect(|batch| state.2.iter_mut().for_each(|it| it.add(batch)));
+                (batch.map(|batch| state.1.cut(batch, ends_file)), state)
+            };
             let files;
-            (files, state) =
-                self.compute(move || (state.0.decode(bytes).map(|batch| state.1.cut(batch, ends_file)), state)).await;
+            (files, state) = self.compute(cut).await;
             for file in files? {
                 sink.push(file).await;
             }
         }
-        Ok(())
+        Ok(state.2)
     }
 
     pub(super) fn fetch(

@@ -11,7 +11,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use weir_catalog::job::Epoch;
-use weir_catalog::ledger::{Bounds, TableSchema};
+use weir_catalog::ledger::{Bounds, TableSchema, TimeColumn};
 
 use super::chain::Chain;
 use super::plan::{PASS_BYTES, Pass, Step};
@@ -220,6 +220,13 @@ impl Decoder {
         if let Some(deleted) = deleted_position(&selection.schema).filter(|_| selection.hides_deleted) {
             self.retain(picks, deleted, |column, row| !bool::all(&column.values)[row])?;
         }
+        if let Some(floor) = selection.floor {
+            self.load(picks, &Vec::from_iter(floor.column.positions()))?;
+            picks.retain(|pick| {
+                let loaded = |at| self.sources[pick.source as usize].file.loaded(at).expect("it was just loaded");
+                time_at(floor.column, loaded, pick.row as usize) >= floor.lowest()
+            });
+        }
         Ok(())
     }
 
@@ -312,6 +319,13 @@ impl Source {
             .find(|&row| self.tokens[row] > token || rank(&rest, row, tokenizer) >= lowest_rank)
             .unwrap_or(end))
     }
+}
+
+/// The time by which a row expires, given the stored `columns` that have it. `NULL` counts as the highest that there can be.
+pub(crate) fn time_at<'a>(time: TimeColumn, columns: impl Fn(usize) -> &'a Column, row: usize) -> i64 {
+    let Column { values, nulls } = columns(time.position);
+    let is_flagged = time.null_flag.is_some_and(|flag| bool::all(&columns(flag).values)[row]);
+    if is_flagged || nulls.binary_search(&(row as u32)).is_ok() { i64::MAX } else { i64::all(values)[row] }
 }
 
 /// The columns of the key but for the first.

@@ -13,6 +13,7 @@ mod view;
 mod warming;
 
 pub use decoder::Decoder;
+pub(crate) use decoder::time_at;
 pub(crate) use layers::{Input, Layer, Role, first_rows};
 pub use plan::{Piece, Slices};
 pub(crate) use plan::{Selection, Stream, plan_piece};

@@ -12,7 +12,7 @@ use serde::{Deserialize, Serialize};
 use weir_catalog::Tokenizer;
 use weir_catalog::extents::Span;
 use weir_catalog::job::Epoch;
-use weir_catalog::ledger::{Bounds, ColumnType, TableSchema};
+use weir_catalog::ledger::{Bounds, ColumnType, Floor, TableSchema};
 
 use super::chain::Chain;
 use super::{Decoder, Input, Role};
@@ -89,12 +89,17 @@ pub(crate) struct Selection {
     /// The values that the first column may have, with their tokens, in the order of those.
     pub keys: Option<Vec<(u32, Value)>>,
     pub hides_deleted: bool,
+    /// The rows below it are left out, but still hide their older versions.
+    pub floor: Option<Floor>,
 }
 
 impl Selection {
     /// Whether some rows are left out by what they hold.
     pub(super) fn filters_rows(&self) -> bool {
-        self.keys.is_some() || self.epochs.is_some() || self.hides_deleted && self.schema.deletes
+        self.keys.is_some()
+            || self.epochs.is_some()
+            || self.floor.is_some()
+            || self.hides_deleted && self.schema.deletes
     }
 
     /// The keys that are looked up and whose tokens lie in `tokens`, unless all keys are wanted.
@@ -112,7 +117,8 @@ impl Selection {
     fn columns_with_keys(&self, key_columns: usize) -> Vec<usize> {
         let deleted = deleted_position(&self.schema).filter(|_| self.hides_deleted);
         let filters = deleted.into_iter().chain(self.epochs.map(|_| epoch_position(&self.schema)));
-        let mut needed = Vec::from_iter((0..key_columns).chain(self.columns.clone()).chain(filters));
+        let times = self.floor.iter().flat_map(|floor| floor.column.positions());
+        let mut needed = Vec::from_iter((0..key_columns).chain(self.columns.clone()).chain(filters).chain(times));
         needed.sort_unstable();
         needed.dedup();
         needed

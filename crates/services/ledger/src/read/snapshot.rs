@@ -10,7 +10,7 @@ use weir_catalog::extents::Span;
 use weir_catalog::incarnations::{EpochGap, LogGap};
 use weir_catalog::job::Epoch;
 use weir_catalog::jobs::Schema;
-use weir_catalog::ledger::{Bounds, EPOCH_OFFSETS, EPOCHS, EpochRecord, File, LOG_GAPS, Run, TableSchema};
+use weir_catalog::ledger::{Bounds, EPOCH_OFFSETS, EPOCHS, EpochRecord, File, Floor, LOG_GAPS, Run, TableSchema};
 use weir_runtime::Backoff;
 use weir_store::Store;
 
@@ -55,7 +55,7 @@ pub struct Scan {
     /// The values that [`Relation::lookup_column`] may have.
     pub keys: Option<Vec<Value>>,
     /// Integers and times among its columns, with the values that are wanted. Rows with others may be left out, or be out
-    /// of date, so the caller must drop them.
+    /// of date, so the caller must drop them. A range with an end below the table's floor is an error.
     pub ranges: Vec<(usize, Bounds<i64>)>,
     /// Gives only as many rows as the lower end of [`Snapshot::count`] lacks. Which rows those are is left open.
     pub only_uncounted: bool,
@@ -89,6 +89,17 @@ struct Target<'a> {
     epochs: Bounds<Epoch>,
     runs: Vec<&'a Run>,
     records: &'a [Arc<EpochRecord>],
+    /// The table's floor, unless it leaves all rows of `runs`.
+    floor: Option<Floor>,
+}
+
+impl Target<'_> {
+    /// How many keys the run at `index` has added to the table, if that is known.
+    fn added(&self, index: usize) -> Option<u64> {
+        let run = self.runs[index];
+        let is_cut = self.floor.is_some_and(|floor| floor.may_cut(&self.table.schema, run));
+        run.added.or((index == 0 && !run.overlapping).then_some(run.rows)).filter(|_| !is_cut)
+    }
 }
 
 impl Snapshot {
@@ -208,9 +219,35 @@ impl Snapshot {
             .ok_or_else(|| ReadError::NoSuchTable(name.into()))
     }
 
+    /// Each table that has a floor as of its epoch.
+    pub fn floors(&self) -> impl Iterator<Item = (&String, Floor)> {
+        let kept = self.view.tables.iter().filter(|(name, _)| self.has_kept(name));
+        kept.filter_map(|(name, table)| Some((name, table.floor_at(self.epoch)?)))
+    }
+
+    /// The floor below which `scan` must leave rows out. It fails if the scan asks for rows that are gone.
+    pub(super) fn floor_for(&self, relation: &Relation, scan: &Scan) -> Result<Option<Floor>, ReadError> {
+        if relation.is_changes {
+            return Ok(None);
+        } else if !self.has_kept(&relation.table) {
+            return Err(ReadError::NotKept(self.epoch));
+        }
+        let Some(floor) = self.view.tables[&relation.table].floor_at(self.epoch) else { return Ok(None) };
+        let reaches_below = |&(column, Bounds { first, last }): &(usize, Bounds<i64>)| {
+            let lowest_named = if first == i64::MIN { last } else { first };
+            column == floor.column.position && first <= last && lowest_named < floor.lowest()
+        };
+        if scan.ranges.iter().any(reaches_below) { Err(ReadError::BelowFloor(floor)) } else { Ok(Some(floor)) }
+    }
+
+    fn has_kept(&self, table: &str) -> bool {
+        self.is_newest() || self.view.readable.first_from(table, self.epoch) == self.epoch
+    }
+
     /// How many rows a scan gives in all slices, as far as the metadata tells. If the ends are equal, the count is exact.
     pub fn count(&self, scan: &Scan) -> Result<Bounds<u64>, ReadError> {
-        let Target { relation, table, epochs, runs, records } = self.target(scan)?;
+        let target = self.target(scan)?;
+        let Target { relation, table, epochs, ref runs, records, floor } = target;
         let recorded: usize = match relation.name.as_str() {
             EPOCHS => records.len(),
             EPOCH_OFFSETS => records.iter().map(|record| record.offsets.len()).sum(),
@@ -221,14 +258,20 @@ impl Snapshot {
         let is_whole =
             runs.iter().all(|run| epochs.contains(run.id.epochs)) && scan.keys.is_none() && scan.ranges.is_empty();
         let shadows = table.schema.is_keyed() && !relation.is_changes;
-        if !is_whole || shadows && (table.schema.deletes || scan.epochs.from.is_some()) {
+        // A row that has expired takes its key along, and the key may come back if its time is not part of it.
+        let keys_may_leave =
+            table.schema.deletes || table.floor_at(self.epoch).is_some_and(|it| !it.column.is_fixed(&table.schema));
+        if !is_whole || shadows && (keys_may_leave || scan.epochs.from.is_some()) {
             return Ok(Bounds { first: 0, last: most });
         }
         if !shadows {
-            return Ok(Bounds { first: if runs.iter().any(|run| run.overlapping) { 0 } else { most }, last: most });
+            return Ok(Bounds {
+                first: if floor.is_some() || runs.iter().any(|run| run.overlapping) { 0 } else { most },
+                last: most,
+            });
         }
-        let counted = || (0..runs.len()).map(|index| added(&runs, index));
-        let last = counted().zip(&runs).map(|(added, run)| added.unwrap_or(run.rows)).sum();
+        let counted = || (0..runs.len()).map(|index| target.added(index));
+        let last = counted().zip(runs).map(|(added, run)| added.unwrap_or(run.rows)).sum();
         Ok(Bounds { first: counted().flatten().sum(), last })
     }
 
@@ -247,7 +290,8 @@ impl Snapshot {
 
     /// Plans a scan. Its rows come slice by slice, and otherwise in no promised order.
     pub async fn plan(&self, scan: &Scan) -> Result<Piece, ReadError> {
-        let Target { relation, table, epochs, runs, records } = self.target(scan)?;
+        let target = self.target(scan)?;
+        let Target { relation, table, epochs, ref runs, records, floor } = target;
         let shadows = table.schema.is_keyed() && !relation.is_changes;
         let tokenizer = self.reader.0.meta.tokenizer();
         let tokens = if table.schema.is_keyed() { scan.slices.tokens() } else { Slices::all(1).tokens() };
@@ -264,6 +308,7 @@ impl Snapshot {
             epochs: (!runs.iter().all(|run| epochs.contains(run.id.epochs))).then_some(epochs),
             keys,
             hides_deleted: shadows,
+            floor,
         };
         // A row from after the range still hides the older versions of its key.
         let needed = Bounds { last: if shadows { self.epoch } else { epochs.last }, ..epochs };
@@ -274,12 +319,13 @@ impl Snapshot {
                 && file.epochs.overlaps(needed)
                 && has_keys(file)
                 && has_ranks(file.ranks, ranks)
+                && !floor.is_some_and(|floor| floor.is_above_file(&table.schema, file))
         };
         let count = if scan.only_uncounted { self.count(scan)? } else { Bounds { first: 0, last: u64::MAX } };
         if count.first == count.last {
             return Ok(plan_piece(selection, &[], None, &scan.slices));
         }
-        let files = self.files(&table.schema, &runs, is_wanted).await?;
+        let files = self.files(&table.schema, runs, is_wanted).await?;
         self.note_interest(&table.schema, files.iter().flatten());
         let layers = runs.iter().zip(files).map(|(run, files)| Layer::of(run, files));
         let has_values = |listed: &Listed| {
@@ -287,7 +333,7 @@ impl Snapshot {
             scan.ranges.iter().all(|&(column, wanted)| values(column).is_none_or(|values| values.overlaps(wanted)))
         };
         let streams = if count.first > 0 {
-            vec![Stream::from(first_rows(layers.enumerate().map(|(index, it)| (it, added(&runs, index).is_some()))))]
+            vec![Stream::from(first_rows(layers.enumerate().map(|(index, it)| (it, target.added(index).is_some()))))]
         } else if shadows {
             vec![Stream::from(newest_rows(layers.collect(), has_values).concat())]
         } else {
@@ -380,12 +426,17 @@ impl Snapshot {
             table.runs.cover(self.epoch).filter(|run| run.id.epochs.last >= epochs.first).collect()
         };
         let ranks = wanted_ranks(&table.schema, scan);
-        let runs =
+        let mut runs: Vec<&Run> =
             runs.into_iter().map(Arc::as_ref).filter(|run| ranks.is_none() || has_ranks(run.ranks(), ranks)).collect();
+        let floor = self.floor_for(relation, scan)?;
+        if let Some(floor) = floor.filter(|floor| floor.column.is_fixed(&table.schema)) {
+            runs.retain(|run| !floor.is_above(&table.schema, run));
+        }
+        let floor = floor.filter(|floor| runs.iter().any(|run| floor.may_cut(&table.schema, run)));
         let records =
             &self.view.unarchived[..self.view.unarchived.partition_point(|record| record.epoch <= epochs.last)];
         let records = &records[records.partition_point(|record| record.epoch < epochs.first)..];
-        Ok(Target { relation, table, epochs, runs, records })
+        Ok(Target { relation, table, epochs, runs, records, floor })
     }
 
     /// They are facts about the log, so they show before their epoch does, and in a cluster that runs no job.
@@ -410,11 +461,6 @@ impl Snapshot {
         }
         Ok(())
     }
-}
-
-/// How many keys the run at `index` of all a table's `runs` has added, if that is known.
-fn added(runs: &[&Run], index: usize) -> Option<u64> {
-    runs[index].added.or((index == 0 && !runs[0].overlapping).then_some(runs[0].rows))
 }
 
 /// The ranks outside which a scan wants no row, if ranks are the values of a column that it limits.

@@ -4,13 +4,14 @@ use std::cell::{OnceCell, RefCell};
 use std::collections::BTreeMap;
 use std::rc::Rc;
 use std::sync::Arc;
+use std::time::Duration;
 
 use weir_catalog::incarnations::{Gaps, LogGap};
 use weir_catalog::job::Epoch;
 use weir_catalog::jobs::{JobId, Schema};
 use weir_catalog::ledger::{
-    EPOCH_OFFSETS, EPOCHS, EpochRecord, LOG_GAPS, ReadView, Readable, Run, RunSet, TableSchema, TableUpdate, Version,
-    ViewUpdate,
+    Bounds, EPOCH_OFFSETS, EPOCHS, EpochRecord, Floor, FloorUpdate, Floors, LOG_GAPS, ReadView, Readable, Run, RunSet,
+    TableSchema, TableUpdate, Version, ViewUpdate,
 };
 
 use super::Reader;
@@ -34,6 +35,7 @@ pub(crate) struct View {
     pub topics_version: usize,
     /// These can be read as of too.
     pub names: BTreeMap<String, Epoch>,
+    pub readable: Readable,
     pub gaps: Gaps,
     /// If it is of the first job: the added jobs, each with its latest epoch at this version.
     pub schemas: Arc<[Schema]>,
@@ -46,13 +48,20 @@ pub(crate) struct View {
 pub(crate) struct TableView {
     pub schema: Arc<TableSchema>,
     pub runs: RunSet,
+    pub floors: Option<Floors>,
+    /// If it has floors: about for how long a row stays in the files.
+    pub lifetime: Duration,
     head: Epoch,
     current: OnceCell<Vec<Arc<Run>>>,
 }
 
 impl TableView {
     fn new(schema: Arc<TableSchema>, runs: RunSet, head: Epoch) -> TableView {
-        TableView { schema, runs, head, current: OnceCell::new() }
+        TableView { schema, runs, floors: None, lifetime: Duration::ZERO, head, current: OnceCell::new() }
+    }
+
+    pub fn floor_at(&self, epoch: Epoch) -> Option<Floor> {
+        self.floors.as_ref()?.at(epoch)
     }
 
     /// The runs that make up the table at the head, oldest first.
@@ -62,6 +71,12 @@ impl TableView {
 }
 
 impl View {
+    /// The floor below which a run of these `epochs` need not have any rows.
+    pub fn droppable(&self, table: &TableView, epochs: Bounds<Epoch>) -> Option<Floor> {
+        let cover = table.current().iter().map(Arc::as_ref);
+        table.floors.as_ref()?.droppable(&table.schema, epochs, cover, &self.readable)
+    }
+
     /// What to ask the catalog in order to bring this view up to date.
     pub(super) fn question(&self) -> ReadView {
         let View { version, head, topics_version, .. } = *self;
@@ -74,10 +89,16 @@ impl View {
         let kept = &self.kept[self.kept.partition_point(|&epoch| epoch <= update.expired)..];
         let kept = [kept, &update.new_epochs].concat();
         let mut tables = self.updated_tables(update.tables, update.head);
-        if update.next.is_none() {
-            let oldest_kept = kept.first().copied().unwrap_or_default();
-            let readable = Readable { oldest_kept, named: update.names.values().copied().collect() };
-            tables.values_mut().for_each(|table| _ = table.runs.retire(&table.schema, &readable));
+        for (name, FloorUpdate { column, lifetime, steps }) in update.floors {
+            let mut floors = self.tables.get(&name).and_then(|it| it.floors.clone()).unwrap_or(Floors::new(column));
+            steps.into_iter().for_each(|(epoch, seconds)| floors.raise(epoch, seconds));
+            tables.entry(name).and_modify(|table| (table.floors, table.lifetime) = (Some(floors), lifetime));
+        }
+        let names = update.names.iter().map(|(name, epoch)| (name, *epoch));
+        let readable = Readable::new(kept.first().copied().unwrap_or_default(), names, &update.name_limits);
+        for (name, table) in tables.iter_mut().filter(|_| update.next.is_none()) {
+            table.runs.retire(&table.schema, &readable);
+            table.floors.iter_mut().for_each(|floors| floors.retire(name, &readable));
         }
         let relations = match count_columns(&tables) == count_columns(&self.tables) {
             true => Arc::clone(&self.relations),
@@ -96,6 +117,7 @@ impl View {
             topics: update.topics.map_or_else(|| Arc::clone(&self.topics), Into::into),
             topics_version: update.topics_version,
             names: update.names,
+            readable,
             gaps: update.gaps,
             schemas: update.schemas.into(),
             added: RefCell::default(),

@@ -4,6 +4,7 @@ mod cluster;
 mod columns;
 mod commits;
 mod early;
+mod floors;
 mod model;
 mod overlap;
 mod pages;

@@ -9,6 +9,7 @@ use crate::source::{Contents, Errand, Fetched};
 
 /// From the node.
 #[derive(Serialize, Deserialize)]
+#[allow(clippy::large_enum_variant, reason = "each is sent at once, and none is kept")]
 pub(super) enum Order {
     /// Only once the last work has ended.
     Start(Box<Work>, Contents),

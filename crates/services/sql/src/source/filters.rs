@@ -34,7 +34,7 @@ pub(super) fn ranges(condition: &Expr, relation: &Relation) -> Vec<(usize, Bound
     relation.columns.iter().enumerate().filter_map(of_column).collect()
 }
 
-/// The range of a `bigint` or a `timestamptz` outside which `condition` is never true.
+/// The range of a `bigint`, a timestamp or a date outside which `condition` is never true.
 pub(super) fn range(condition: &Expr, column: &str) -> Range {
     let side = |side: &Expr| range(side, column);
     match condition {
@@ -92,9 +92,10 @@ fn names(condition: &Expr, column: &str, value: i64) -> bool {
 }
 
 fn compared(operator: Operator, constant: Option<&ScalarValue>) -> Range {
-    let Some(&(ScalarValue::Int64(Some(number)) | ScalarValue::TimestampMicrosecond(Some(number), _))) = constant
-    else {
-        return Range::default();
+    let number = match constant {
+        Some(&(ScalarValue::Int64(Some(number)) | ScalarValue::TimestampMicrosecond(Some(number), _))) => number,
+        Some(&ScalarValue::Date32(Some(days))) => days.into(),
+        _ => return Range::default(),
     };
     let end = |shift: i64| Some(number.saturating_add(shift));
     let (from, through) = match operator {

@@ -8,6 +8,7 @@ mod conditions;
 mod epochs;
 mod expiry;
 mod filters;
+mod floors;
 mod log;
 mod lookup;
 mod patience;
@@ -20,6 +21,7 @@ mod table;
 mod waiting;
 
 use std::cell::RefCell;
+use std::collections::BTreeMap;
 use std::fmt;
 use std::rc::Rc;
 use std::sync::Arc;
@@ -30,7 +32,7 @@ use serde::{Deserialize, Serialize};
 use tokio::sync::oneshot;
 use weir_catalog::extents::Span;
 use weir_catalog::incarnations::EpochGap;
-use weir_catalog::ledger::Bounds;
+use weir_catalog::ledger::{Bounds, Floor};
 use weir_ledger::{Epoch, Piece, ReadError, Reader, Relation, Scan, Snapshot};
 use weir_meta::Meta;
 use weir_runtime::{Host, Moment};
@@ -205,6 +207,7 @@ impl View {
             problem: None,
             expired: self.snapshot.latest_expired(),
             gaps: self.snapshot.epoch_gaps().to_vec(),
+            floors: self.snapshot.floors().map(|(table, floor)| (table.clone(), floor)).collect(),
             skips_expired: self.skips_expired,
             now: self.now,
         }
@@ -287,6 +290,8 @@ pub(crate) struct Contents {
     /// The latest epoch whose changes are gone.
     expired: Epoch,
     gaps: Vec<EpochGap>,
+    /// By the tables' stored names.
+    floors: BTreeMap<String, Floor>,
     skips_expired: bool,
     /// What `now()` gives. It stands still for a transaction.
     pub now: SystemTime,
@@ -398,7 +403,9 @@ fn unavailable(action: &str) -> SqlError {
 
 fn read_failed(error: ReadError) -> SqlError {
     let state = match error {
-        ReadError::Expired { .. } | ReadError::Lost(_) => SqlState::EXPIRED,
+        ReadError::Expired { .. } | ReadError::Lost(_) | ReadError::BelowFloor(_) | ReadError::NotKept(_) => {
+            SqlState::EXPIRED
+        }
         ReadError::NoSuchEpoch(_) | ReadError::NoSuchName(_) => SqlState::INVALID_SETTING,
         ReadError::NoSuchTable(_) => SqlState::UNKNOWN_TABLE,
         ReadError::InvalidScan(_) => SqlState::LIMIT_EXCEEDED,

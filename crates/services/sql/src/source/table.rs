@@ -18,6 +18,7 @@ use weir_catalog::jobs::Schema;
 use weir_ledger::{Epoch, EpochFilter, Relation, Scan};
 
 use super::added_jobs::AddedTables;
+use super::floors::{STORED_COLUMNS, TABLE_FLOORS};
 use super::log::Topic;
 use super::resolved::Resolved;
 use super::rows::Rows;
@@ -31,8 +32,8 @@ const TOPIC_PREFIX: &str = "log.";
 
 /// It is not listed among the tables, so that a dump leaves it out.
 const VIEW_SOURCES: &str = "weir.view_sources";
-/// What it is called in the schema of an added job.
-const OWN_VIEW_SOURCES: &str = "weir_view_sources";
+/// An added job has each of these in its own schema, with `_` in place of the dot.
+const SYSTEM_TABLES: [&str; 3] = [VIEW_SOURCES, TABLE_FLOORS, STORED_COLUMNS];
 
 /// What the catalog calls a topic. PostgreSQL's clients cut names to 63 bytes, so a longer one gets a short form.
 pub(crate) fn table_of_topic(topic: &str) -> String {
@@ -96,7 +97,7 @@ impl LedgerTables {
     fn in_job<'a>(&self, name: &'a str) -> Result<Option<(Arc<LedgerTables>, &'a str)>, SqlError> {
         let is_job = |(job, _): &(&str, &str)| self.contents.schemas.iter().any(|schema| schema.name == *job);
         let Some((job, table)) = name.split_once('.').filter(is_job) else { return Ok(None) };
-        let table = if table == OWN_VIEW_SOURCES { VIEW_SOURCES } else { table };
+        let table = SYSTEM_TABLES.into_iter().find(|it| it.replace('.', "_") == table).unwrap_or(table);
         Ok(self.added.of(job, &self.loan)?.map(|tables| (tables, table)))
     }
 
@@ -134,7 +135,7 @@ impl SchemaProvider for LedgerTables {
 
     fn table_exist(&self, name: &str) -> bool {
         self.in_job(name).ok().flatten().is_some_and(|(tables, name)| tables.table_exist(name))
-            || name == VIEW_SOURCES
+            || SYSTEM_TABLES.contains(&name)
             || self.contents.table(name).is_some()
             || self.contents.view(name).is_some()
             || self.topic(name).is_some()
@@ -143,8 +144,14 @@ impl SchemaProvider for LedgerTables {
     async fn table(&self, name: &str) -> Result<Option<Arc<dyn TableProvider>>> {
         if let Some((tables, name)) = self.in_job(name)? {
             return tables.table(name).await;
-        } else if name == VIEW_SOURCES {
-            let rows = crate::views::view_sources(self.contents.views.as_ref().map_or(&[], |it| &it.views))?;
+        }
+        let system_rows = match name {
+            VIEW_SOURCES => Some(crate::views::view_sources(self.contents.views.as_ref().map_or(&[], |it| &it.views))?),
+            TABLE_FLOORS => Some(self.contents.table_floors()?),
+            STORED_COLUMNS => Some(self.contents.stored_columns()?),
+            _ => None,
+        };
+        if let Some(rows) = system_rows {
             return Ok(Some(Arc::new(MemTable::try_new(rows.schema(), vec![vec![rows]])?)));
         } else if let Some(topic) = self.topic(name) {
             return Ok(Some(Arc::new(Topic::new(topic, self.loan.clone()))));

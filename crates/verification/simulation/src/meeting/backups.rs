@@ -45,7 +45,7 @@ impl World {
         }
         let (Summary { epoch, taken_at_ms, .. }, kept) = (vault.copy().await, vault.moments().await);
         self.backups.borrow_mut().retain(|it| !Rc::ptr_eq(&it.vault, &vault) || kept.contains(&it.taken_at_ms));
-        let backup = Backup { vault, model: self.model.borrow().clone(), epoch, taken_at_ms, is_final };
+        let backup = Backup { vault, model: self.model.borrow().copied_at(self.age()), epoch, taken_at_ms, is_final };
         self.backups.borrow_mut().push(Backup { is_final: false, ..backup.clone() });
         backup
     }
@@ -115,7 +115,7 @@ impl World {
         while !self.cluster.is_whole().await {
             self.simulation.sleep(SECOND).await;
         }
-        self.images()
+        Snapshot { model: self.model.borrow().copied_at(self.age()), ..self.images() }
     }
 
     fn images(&self) -> Snapshot {

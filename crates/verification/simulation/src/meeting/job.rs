@@ -8,6 +8,37 @@ pub const TOPIC: &str = "numbers";
 /// The name of its table, and of the operator that has the same in its state.
 pub const TOTALS: &str = "totals";
 
+/// The job's other tables. Each has a key, a time and a number for each record, and they differ in what replaces a row.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub enum Expiring {
+    /// Nothing does.
+    Events,
+    /// A later record with the same key and time.
+    Series,
+    /// A later record with the same key, whatever its time.
+    Latest,
+}
+
+pub const EXPIRING: [Expiring; 3] = [Expiring::Events, Expiring::Series, Expiring::Latest];
+/// The story's numbers grow by at least this in a second.
+pub const NUMBERS_A_SECOND: i64 = 100;
+
+impl Expiring {
+    pub fn name(self) -> &'static str {
+        ["events", "series", "latest"][self as usize]
+    }
+
+    /// What tells its rows apart.
+    pub fn key_of(self, key: i64, number: i64) -> (i64, i64) {
+        (key, [number, time_of(number), 0][self as usize])
+    }
+}
+
+/// The time of a record, in seconds. One in four is late, by up to a minute.
+pub fn time_of(number: i64) -> i64 {
+    number / NUMBERS_A_SECOND - if number % 4 == 3 { number % 61 } else { 0 }
+}
+
 /// A count and a sum.
 pub type Total = (i64, i64);
 
@@ -19,11 +50,18 @@ pub fn job(has_spare: bool) -> Job {
             Some((key.parse::<i64>().ok()?, number.parse::<i64>().ok()?))
         };
         let numbers = weir::log::read(pipeline, TOPIC, move |it| parse(it).expect("the story sends only numbers"));
+        let ledger = Ledger::new(pipeline);
+        let (numbers, rows) = numbers.tee();
+        let (events, rows) = rows.tee();
+        let (series, latest) = rows.tee();
+        events.map(ExpiringRow::<0>).write_to(ledger.table());
+        series.map(ExpiringRow::<1>).write_to(ledger.table());
+        latest.map(ExpiringRow::<2>).write_to(ledger.table());
         let mut totals = numbers.key_by(|pair| pair).process(TOTALS, |setup| Add(setup.state("all")));
         if has_spare {
             totals = totals.process("spare", |setup| Note(setup.state("last")));
         }
-        totals.into_stream().map(|(key, total)| TotalRow(key, total)).write_to(Ledger::new(pipeline).table());
+        totals.into_stream().map(|(key, total)| TotalRow(key, total)).write_to(ledger.table());
     })
 }
 
@@ -66,5 +104,21 @@ impl Row for TotalRow {
 
     fn write(&self, cells: &mut Cells<'_>) {
         cells.integer(self.0).integer(self.1.0).integer(self.1.1);
+    }
+}
+
+/// A row of that one among the [`EXPIRING`] tables.
+struct ExpiringRow<const TABLE: usize>((i64, i64));
+
+impl<const TABLE: usize> Row for ExpiringRow<TABLE> {
+    fn schema() -> TableSchema {
+        let column = |table: TableSchema, name| table.column(name, ColumnType::BigInt);
+        let table = ["key", "at", "number"].into_iter().fold(TableSchema::new(EXPIRING[TABLE].name()), column);
+        TableSchema { key_columns: [0, 2, 1][TABLE], ..table }
+    }
+
+    fn write(&self, cells: &mut Cells<'_>) {
+        let (key, number) = self.0;
+        cells.integer(key).integer(time_of(number)).integer(number);
     }
 }

@@ -9,6 +9,7 @@
 
 mod added_jobs;
 mod backups;
+mod floors;
 mod job;
 mod model;
 mod results;
@@ -24,9 +25,11 @@ use weir_catalog::references::Miscounted;
 use weir_catalog::settings::Settings;
 use weir_engine::stored::{self, Changes};
 use weir_kafka::{Client, Producer, Receipt};
+use weir_runtime::Moment;
 use weir_simulator::Simulation;
 
 use self::backups::{Backup, Origin};
+use self::floors::Remainder;
 use self::model::{Memory, Model, Number, Sighting};
 use crate::backups::Vault;
 use crate::storm::Storm;
@@ -76,6 +79,7 @@ enum Actor<'a> {
     Topic(&'static str),
     Job(&'static str),
     Epochs,
+    Floors,
     Savepoints,
     Upgrades,
     Settings,
@@ -88,7 +92,7 @@ impl Actor<'_> {
     fn longest_gap(self) -> Duration {
         match self {
             Actor::Input | Actor::Topic(_) => SECOND,
-            Actor::Job(_) | Actor::Epochs | Actor::Savepoints | Actor::Backups(_) => SECOND * 4,
+            Actor::Job(_) | Actor::Epochs | Actor::Floors | Actor::Savepoints | Actor::Backups(_) => SECOND * 4,
             Actor::Upgrades | Actor::Settings | Actor::Machines(_) => SECOND * 15,
         }
     }
@@ -99,6 +103,7 @@ impl Actor<'_> {
             Actor::Topic(name) => world.change_topic(name).await,
             Actor::Job(name) => world.use_job(name).await,
             Actor::Epochs => world.use_epochs().await,
+            Actor::Floors => world.change_floor().await,
             Actor::Savepoints => world.use_savepoints().await,
             Actor::Upgrades => world.upgrade().await,
             Actor::Settings => world.change_settings().await,
@@ -118,6 +123,8 @@ struct World {
     sightings: RefCell<Vec<Sighting>>,
     /// The same for the added jobs.
     readings: RefCell<Vec<added_jobs::Reading>>,
+    remainders: RefCell<Vec<Remainder>>,
+    began: Moment,
     last_number: Cell<Number>,
     /// The newest epoch that this incarnation began with.
     restored_epoch: Cell<u64>,
@@ -139,16 +146,18 @@ impl World {
         let cluster = Rc::new(Cluster::start_read_by(simulation, shape, None).await);
         cluster.programs.install(None, job::job(false));
         cluster.run_added_jobs();
-        let (model, memory, sightings, last_number, restored_epoch, vault, backups) = Default::default();
+        let (model, memory, sightings, remainders, last_number, restored_epoch, vault, backups) = Default::default();
         cluster.bucket.set_least_bytes(simulation.pick(&[0, 0, 100]));
         let (register, simulation) = (SimulatedBucket::new(simulation), simulation.clone());
         let world = World {
+            began: simulation.host().now(),
             simulation,
             cluster,
             model,
             memory,
             sightings,
             readings: RefCell::default(),
+            remainders,
             last_number,
             restored_epoch,
             vault,
@@ -165,8 +174,14 @@ impl World {
         let (simulation, is_over) = (&self.simulation, &Cell::new(false));
         let operator = Operator::new(simulation, &self.cluster);
         let vault = is_backed_up.then(|| self.vault());
-        let mut actors =
-            vec![Actor::Epochs, Actor::Savepoints, Actor::Upgrades, Actor::Settings, Actor::Machines(&operator)];
+        let mut actors = vec![
+            Actor::Epochs,
+            Actor::Floors,
+            Actor::Savepoints,
+            Actor::Upgrades,
+            Actor::Settings,
+            Actor::Machines(&operator),
+        ];
         actors.extend(added_jobs::NAMES.map(Actor::Job));
         actors.retain(|_| simulation.chance(0.7));
         actors.extend(topics::TOPICS.map(Actor::Topic).into_iter().chain([Actor::Input]));
@@ -232,8 +247,13 @@ impl World {
         Client::new(&self.simulation.host(), self.cluster.brokers())
     }
 
+    /// For how long the story has gone on.
+    fn age(&self) -> Duration {
+        self.simulation.host().now() - self.began
+    }
+
     fn next_number(&self) -> Number {
-        self.last_number.update(|number| number + 1);
+        self.last_number.update(|number| (number + 1).max(self.age().as_secs() as i64 * job::NUMBERS_A_SECOND));
         self.last_number.get()
     }
 

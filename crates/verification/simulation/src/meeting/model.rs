@@ -1,10 +1,12 @@
 //! What a cluster must hold, in plain maps. A backup is a clone of it, and a restore puts that clone back.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::time::Duration;
 
 use weir_catalog::log::PartitionId;
 
-use super::job::Total;
+use super::floors::Floor;
+use super::job::{Expiring, Total};
 
 /// All that a backup has.
 #[derive(Clone, Debug, Default)]
@@ -22,6 +24,9 @@ pub struct Model {
     pub jobs: BTreeMap<&'static str, super::added_jobs::Added>,
     /// The named epochs.
     pub names: BTreeMap<&'static str, u64>,
+    /// For each of those, which of the expiring tables it keeps.
+    pub named_tables: BTreeMap<&'static str, Vec<Expiring>>,
+    pub floors: BTreeMap<&'static str, Floor>,
     pub savepoints: BTreeMap<&'static str, Savepoint>,
 }
 
@@ -89,6 +94,13 @@ pub struct Sighting {
 }
 
 impl Model {
+    /// What a restore gives of a copy that was made at this `age` of the story.
+    pub fn copied_at(&self, age: Duration) -> Model {
+        let mut copy = self.clone();
+        copy.floors.values_mut().for_each(|floor| floor.stop(age));
+        copy
+    }
+
     pub fn after_a_jump(mut self) -> Model {
         self.topics.values_mut().flat_map(|topic| &mut topic.partitions).for_each(|it| it.has_gap = true);
         self

@@ -3,18 +3,18 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use weir_catalog::job::{DeleteSavepoint, Epoch, JobRelease, ListSavepoints};
-use weir_catalog::ledger::{DropEpoch, Head, KeepEpoch, ListNamedEpochs, Refusal};
+use weir_catalog::ledger::{DropEpoch, Head, KeepEpoch, KeepTables, ListNamedEpochs, Refusal};
 use weir_engine::stored::{self, Lookup};
 use weir_ledger::{EpochFilter, ReadError, Reader, Snapshot};
 use weir_meta::Meta;
 use weir_runtime::faults::reached;
 
-use super::job::{TOPIC, TOTALS};
+use super::job::{EXPIRING, TOPIC, TOTALS};
 use super::model::{Input, Offsets, Savepoint, Sighting, covers};
 use super::{SECOND, World};
 use crate::tables::scan;
 
-const KEYS: u64 = 12;
+pub(super) const KEYS: u64 = 12;
 /// They are few, so that each is dropped and used again.
 const NAMES: [&str; 3] = ["january", "february", "march"];
 
@@ -88,11 +88,12 @@ impl World {
             let newest = model.epochs.last_key_value();
             newest.is_some_and(|(newest, offsets)| covers(offsets, &sent) && awaited.all(|epoch| epoch <= *newest))
         };
-        while !self.read_totals(Choice::Newest).await || !has_all() {
+        while !self.check_rules().await || !self.read_totals(Choice::Newest).await || !has_all() {
             self.simulation.sleep(SECOND).await;
         }
         let model = self.model.borrow();
         self.sightings.take().iter().for_each(|sighting| model.judge(sighting));
+        self.remainders.take().iter().for_each(|remainder| model.judge_remainder(remainder));
         for (name, Savepoint { epoch, owed }) in savepoints {
             assert!(covers(&model.epochs[&epoch], &owed), "the savepoint `{name}` lacks acknowledged records");
         }
@@ -100,14 +101,21 @@ impl World {
 
     async fn name_epoch(&self, name: &'static str) {
         let seen = self.cluster.query(Head).await;
-        let epoch = match self.execute(KeepEpoch(name.into())).await {
+        let kept = Vec::from_iter(EXPIRING.into_iter().filter(|_| self.simulation.chance(0.8)));
+        let tables = kept.iter().map(|table| table.name()).chain([TOTALS]).map(Into::into).collect();
+        let outcome = match kept == EXPIRING {
+            true => self.execute(KeepEpoch(name.into())).await,
+            false => self.execute(KeepTables { name: name.into(), tables }).await,
+        };
+        let epoch = match outcome {
             Ok(named) => named.epoch,
             Err(Refusal::EpochNameTaken(_, epoch)) => epoch,
-            Err(Refusal::NoEpochYet) => return,
+            Err(Refusal::NoEpochYet | Refusal::NoSuchTable(_)) => return,
             Err(refusal) => panic!("cannot name an epoch: {refusal}"),
         };
         assert!(epoch >= seen, "`{name}` is {epoch}, though {seen} was visible");
         self.model.borrow_mut().names.insert(name, epoch.0);
+        self.model.borrow_mut().named_tables.insert(name, kept);
     }
 
     async fn take_savepoint(&self, name: &'static str) {
@@ -190,7 +198,12 @@ impl World {
         assert_eq!(BTreeSet::from_iter(rows.iter().map(|row| row.0)).len(), rows.len(), "{what} has a key twice");
         let totals = rows.into_iter().collect();
         self.sightings.borrow_mut().push(Sighting { what, epoch: snapshot.epoch().0, key: None, totals });
-        Ok(())
+        let owed = if let Choice::Named(name) = choice {
+            self.model.borrow().named_tables[name].clone()
+        } else {
+            EXPIRING.into()
+        };
+        self.read_remainders(&snapshot, &owed).await
     }
 
     /// No epoch changes once it has been seen, and none of a lost future is used again.

@@ -21,7 +21,7 @@ fn plain_cover(runs: &BTreeSet<RunId>, epoch: Epoch) -> Vec<RunId> {
 }
 
 /// Retires runs as 0.3.0 does. Its voters and today's apply the same commands, and must be left with the same runs.
-fn plain_retire(runs: &mut BTreeSet<RunId>, is_keyed: bool, Readable { oldest_kept, named }: &Readable) {
+fn plain_retire(runs: &mut BTreeSet<RunId>, is_keyed: bool, Readable { oldest_kept, named, .. }: &Readable) {
     let oldest_kept = if is_keyed { *oldest_kept } else { Epoch(u64::MAX) };
     let mut around: Vec<Epoch> = Vec::new();
     runs.retain(|&RunId { epochs, merged }| {
@@ -106,7 +106,7 @@ impl Follower {
         self.question = update.next.unwrap_or(ReadView { version, head, topics_version, is_paged: true, columns });
         if is_last {
             let oldest_kept = self.kept.first().copied().unwrap_or_default();
-            let readable = Readable { oldest_kept, named: update.names.into_values().collect() };
+            let readable = Readable { oldest_kept, named: update.names.into_values().collect(), ..Readable::default() };
             self.tables.values_mut().for_each(|(schema, runs)| _ = runs.retire(schema, &readable));
         }
         (page, is_last)
@@ -160,7 +160,7 @@ fn the_catalog_keeps_the_runs_that_a_full_scan_keeps_and_so_does_a_reader_that_t
             let ledger = books.ledger();
             let oldest_kept = ledger.visible.iter().map(|visible| visible.epoch).find(|&epoch| epoch > ledger.expired);
             let named = ledger.names.values().map(|named| named.epoch).collect();
-            let readable = Readable { oldest_kept: oldest_kept.unwrap_or_default(), named };
+            let readable = Readable { oldest_kept: oldest_kept.unwrap_or_default(), named, ..Readable::default() };
             for (schema, model) in tables.iter().zip(&mut models) {
                 plain_retire(model, schema.is_keyed(), &readable);
                 let (runs, epoch) = (ledger.tables[&schema.name].runs(), Epoch(below(head.0 as usize + 2) as u64));

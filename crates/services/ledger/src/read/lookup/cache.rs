@@ -116,6 +116,7 @@ impl Cache {
             epochs: None,
             keys: None,
             hides_deleted: false,
+            floor: None,
         };
         let Piece { reads, mut decoder } =
             plan_piece(all, &[vec![Input { listed, role: Role::Alone }].into()], None, &Slices::all(1));

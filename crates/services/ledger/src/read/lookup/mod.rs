@@ -57,7 +57,14 @@ impl Snapshot {
         let mut keys = Vec::from_iter(keys.iter().map(|key| (token(key, &tokenizer), key)));
         keys.sort_by(|one, other| one.partial_cmp(other).unwrap_or(Ordering::Equal));
         keys.dedup();
-        let ranks = wanted_ranks(schema, scan).unwrap_or(Bounds { first: 0, last: u64::MAX });
+        let mut ranks = wanted_ranks(schema, scan).unwrap_or(Bounds { first: 0, last: u64::MAX });
+        match self.floor_for(relation, scan)? {
+            Some(floor) if floor.column.position == 1 && schema.key_columns == 2 => {
+                ranks.first = ranks.first.max(ranks_of(Bounds::only(floor.lowest())).first);
+            }
+            Some(_) => return Ok(None),
+            None => {}
+        }
         let (mut loads, mut is_hopeful) = (0, true);
         for _ in 0..MOST_SEARCHES {
             cache.trim();

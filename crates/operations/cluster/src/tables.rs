@@ -1,0 +1,53 @@
+//! The rules by which tables' rows expire. Tables go by their stored names here.
+
+use std::collections::BTreeMap;
+
+use anyhow::{Context, Result, ensure};
+use weir_catalog::intents::Intent;
+use weir_catalog::jobs::{JobId, ListJobs};
+use weir_catalog::ledger::{CanRetain, FloorRule, ListFloors, Retain, StopFloor, TimeColumn};
+use weir_catalog::log::ReadVouchedTime;
+use weir_catalog::plan::ReadPlan;
+use weir_runtime::version::ClusterVersion;
+
+use crate::job::{JobSite, query};
+use crate::machine::Site;
+
+/// Fails unless the cluster's version has floors, and names that keep only some tables.
+pub async fn check_version(site: &Site) -> Result<()> {
+    let version = query(site, ReadPlan).await?.version;
+    ensure!(version >= ClusterVersion::THIRD, "this is possible only after `weir raise-version`");
+    Ok(())
+}
+
+/// The schema of an added job's tables.
+pub async fn schema_of(site: &Site, id: JobId) -> Result<String> {
+    let job = query(site, ListJobs).await?.into_iter().find(|job| job.id == id);
+    Ok(job.context("the job has been removed")?.planned.name)
+}
+
+/// Each table's rule.
+pub async fn rules(site: JobSite<'_>) -> Result<BTreeMap<String, FloorRule>> {
+    site.query(ListFloors).await
+}
+
+/// Fails unless the rows of `table` can expire by `column`.
+pub async fn check(site: JobSite<'_>, table: String, column: TimeColumn) -> Result<()> {
+    Ok(site.query(CanRetain { table, column }).await??)
+}
+
+/// The time that the log gives its records, in milliseconds since 1970. If no broker has told it, this machine's stands in.
+pub async fn log_time_ms(site: &Site) -> Result<i64> {
+    let vouched = query(site, ReadVouchedTime(Default::default())).await?;
+    Ok(vouched.map_or(site.host.wall_clock_ms(), |(time, _)| time.now_ms))
+}
+
+/// Gives a table its rule.
+pub async fn retain(site: JobSite<'_>, intent: Option<Intent>, rule: Retain) -> Result<()> {
+    site.for_operator(intent, async |meta| Ok(meta.execute(rule).await?)).await
+}
+
+/// Makes a table's floor stand still.
+pub async fn stop(site: JobSite<'_>, intent: Option<Intent>, table: String) -> Result<()> {
+    site.for_operator(intent, async |meta| Ok(meta.execute(StopFloor(table)).await?)).await
+}
