@@ -100,3 +100,61 @@ groups:
         annotations:
           summary: The certificate of {{ $labels.instance }} ends in {{ $value | humanizeDuration }}.
           runbook: docs/security.md
+
+      # Producers retry these errors by themselves, so those of one failover page nobody.
+      - alert: WeirProducersAreRefused
+        expr: sum by (job) (rate(weir_produce_errors_total{error=~"NotEnoughReplicas|RequestTimedOut"}[1m])) > 0
+        for: 3m
+        labels: { severity: page }
+        annotations:
+          summary: Brokers cannot store {{ $value | humanize }} batches a second.
+          runbook: docs/runbook.md#producers-consumers-and-readers
+
+      - alert: WeirProducersSendBadBatches
+        expr: sum by (job, error) (increase(weir_produce_errors_total{error=~"InvalidRecord|InvalidTimestamp|MessageTooLarge|CorruptMessage|TopicAuthorizationFailed"}[10m])) > 0
+        labels: { severity: ticket }
+        annotations:
+          summary: Batches are refused for good, with {{ $labels.error }}.
+          runbook: docs/runbook.md#producers-consumers-and-readers
+
+      - alert: WeirProducersWait
+        expr: histogram_quantile(0.99, sum by (job, le) (rate(weir_produce_seconds_bucket[2m]))) > 1
+        for: 5m
+        labels: { severity: ticket }
+        annotations:
+          summary: One produce request in a hundred takes over {{ $value | humanizeDuration }}.
+          runbook: docs/runbook.md#producers-consumers-and-readers
+
+      # Lag rises and falls with each commit of offsets, so this compares its lowest points.
+      - alert: WeirConsumerFallsBehind
+        expr: max by (job, group, topic) (min_over_time(weir_consumer_lag_records[5m])) > 10000 + max by (job, group, topic) (min_over_time(weir_consumer_lag_records[5m] offset 5m))
+        for: 6m
+        labels: { severity: ticket }
+        annotations:
+          summary: The group {{ $labels.group }} is {{ $value | humanize }} records behind in {{ $labels.topic }}, and falls further.
+          runbook: docs/runbook.md#producers-consumers-and-readers
+
+      # These are the errors that are not the client's own.
+      - alert: WeirQueriesFail
+        expr: sum by (job, instance) (rate(weir_query_errors_total{sqlstate=~"57P03|53...|58...|XX..."}[1m])) > 0
+        for: 3m
+        labels: { severity: page }
+        annotations:
+          summary: The ledger node of {{ $labels.instance }} fails {{ $value | humanize }} queries a second.
+          runbook: docs/runbook.md#producers-consumers-and-readers
+
+      - alert: WeirConnectionsRunOut
+        expr: weir_sql_connections / weir_sql_connections_limit > 0.8
+        for: 5m
+        labels: { severity: ticket }
+        annotations:
+          summary: The ledger node of {{ $labels.instance }} has {{ $value | humanizePercentage }} of the clients that it takes.
+          runbook: docs/runbook.md#producers-consumers-and-readers
+
+      - alert: WeirRowsDoNotExpire
+        expr: max by (job, table) (weir_table_floor_rising) == 0
+        for: 15m
+        labels: { severity: ticket }
+        annotations:
+          summary: The floor of {{ $labels.table }} stands still, as it does after a restore.
+          runbook: docs/retention.md#how-the-floor-moves

@@ -212,6 +212,7 @@ These twenty explain the most, in this order:
 | [cost-of-coding](cost-of-coding.md) | why relays and coded flushes took half as much CPU again, and what won it back |
 | [figures-before-0.1.0](figures-before-0.1.0.md) | earlier builds beside Flink, on 45 machines, and with 1,000 workers |
 | [bytes-in-their-zone](bytes-in-their-zone.md) | a broker in the producer's zone that relays columns, and leaders that follow their readers |
+| [metrics-of-clients](metrics-of-clients.md) | a page in the supervisor's memory, a process 1 that only stands by, and more names in a certificate |
 | [proxy-in-front](proxy-in-front.md) | advertised addresses, and a health check that follows the verdict |
 | [zones](zones.md) | what must cross a zone, and what need not |
 | [nexmark](nexmark.md) | jobs that are not billing, an oracle in SQL, and a fair Flink |

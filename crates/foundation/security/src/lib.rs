@@ -6,7 +6,7 @@ pub mod scram;
 mod users;
 mod visitor;
 
-pub use authority::Authority;
+pub use authority::{Authority, SharedNames};
 pub use rights::{Grant, Right, Rights};
 pub use users::{Caller, Login, USERS_FILE, Users, UsersFile, new_password};
 pub use visitor::Visitor;

@@ -8,7 +8,7 @@ use std::time::Duration;
 use anyhow::{Context, Result};
 use clap::{Args, Subcommand};
 use weir_cluster::{Config, Security};
-use weir_security::Authority;
+use weir_security::{Authority, SharedNames};
 
 use crate::output::say;
 
@@ -21,11 +21,25 @@ pub enum Command {
         /// For a restore: keep the authority and the users of this folder `credentials`, so that clients need no change
         #[arg(long, value_name = "FOLDER")]
         from: Option<PathBuf>,
+        #[command(flatten)]
+        names: Names,
     },
     /// Make the folder of a machine that is new, or has a new host.
     Issue(Issue),
     /// Give every machine and the operators a new key and certificate.
-    Renew(Signing),
+    Renew {
+        #[command(flatten)]
+        signing: Signing,
+        #[command(flatten)]
+        names: Names,
+    },
+}
+
+#[derive(Args)]
+pub struct Names {
+    /// More names or addresses for every machine's certificate, such as a service's. They stay until you give others, or ''
+    #[arg(long, value_name = "NAME,…")]
+    also_named: Option<SharedNames>,
 }
 
 #[derive(Args)]
@@ -62,10 +76,12 @@ pub struct Issue {
 impl Command {
     pub fn run(self) -> Result<()> {
         match self {
-            Command::Create { place, from } => create(&place.config_file(), from.as_deref()),
+            Command::Create { place, from, names } => create(&place.config_file(), from.as_deref(), names),
             Command::Issue(issue) => issue.run(),
-            Command::Renew(signing) => {
-                let folders = signing.open()?.1.renew()?;
+            Command::Renew { signing, names } => {
+                let (_, authority) = signing.open()?;
+                names.also_named.iter().try_for_each(|names| authority.set_shared_names(names))?;
+                let folders = authority.renew()?;
                 folders.iter().try_for_each(|folder| say!("Renewed {}", folder.display()))?;
                 Ok(say!("Copy each folder to its holder. Running processes take it up, with no restart.")?)
             }
@@ -73,7 +89,7 @@ impl Command {
     }
 }
 
-fn create(path: &Path, original: Option<&Path>) -> Result<()> {
+fn create(path: &Path, original: Option<&Path>, names: Names) -> Result<()> {
     let config = Config::load(path)?;
     let root = match &config.security {
         Some(security) => security.credentials.clone(),
@@ -82,6 +98,11 @@ fn create(path: &Path, original: Option<&Path>) -> Result<()> {
     match original {
         Some(original) => config.inherit_credentials(original, &root)?,
         None => config.create_credentials(&root)?,
+    }
+    if let Some(names) = names.also_named {
+        let authority = Authority::open(&root)?;
+        authority.set_shared_names(&names)?;
+        authority.renew()?;
     }
     if config.security.is_none() {
         add_section(path).with_context(|| format!("cannot add [security] to {}", path.display()))?;

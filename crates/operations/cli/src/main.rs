@@ -10,6 +10,7 @@ mod explain;
 mod help;
 mod idle;
 mod import;
+mod init;
 mod job;
 mod jobs;
 mod measure;
@@ -142,11 +143,12 @@ fn main() -> ExitCode {
     };
     weir::logs::start(machine.as_deref());
 
-    let outcome = run(command);
+    let outcome = if init::is_first_process() { init::run() } else { run(command).map(|()| ExitCode::SUCCESS) };
     weir::logs::flush();
-    let Err(error) = outcome else { return ExitCode::SUCCESS };
-    weir::logs::tell_of_failure(&error);
-    ExitCode::FAILURE
+    outcome.unwrap_or_else(|error| {
+        weir::logs::tell_of_failure(&error);
+        ExitCode::FAILURE
+    })
 }
 
 fn run(command: Command) -> anyhow::Result<()> {

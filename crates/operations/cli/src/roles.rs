@@ -5,6 +5,7 @@ use std::collections::BTreeSet;
 use anyhow::{Context, Result};
 use clap::{Args, Subcommand};
 use weir::ask::Changes;
+use weir_cluster::machine::publish_metrics;
 use weir_cluster::machine::sql::{Alone, PlanRequest, Planned};
 use weir_cluster::{Config, Role};
 use weir_meta::Meta;
@@ -145,6 +146,7 @@ async fn log(host: Host, meta: Meta, config: &Config) -> Result<()> {
     let store = Store::new(host.clone(), meta.clone()).with_bucket(weir::S3Objects::of_cluster);
     let _witnessing = host.spawn(weir_cluster::database::keep_witnessing(host.clone(), meta.clone()));
     weir_cluster::first_word::wait(&host, &meta).await;
+    let _publishing = host.spawn(publish_metrics(settings.metrics.registry()));
     let Err(error) = weir_log::serve(host, meta, store, settings).await;
     Err(error).with_context(|| format!("cannot listen on {address}: stop what uses that port, or change `ports.kafka`"))
 }
@@ -161,6 +163,7 @@ async fn ledger(host: Host, meta: Meta, _: &Config) -> Result<()> {
         ..settings
     };
     let store = Store::new(host.clone(), meta.clone()).with_bucket(weir::S3Objects::of_cluster).with_cache(capacity);
+    let _publishing = host.spawn(publish_metrics(settings.metrics.registry()));
     let Err(error) = weir_sql::serve(host, meta, store, settings).await;
     Err(error)
         .with_context(|| format!("cannot listen on {address}: stop what uses that port, or change `ports.ledger`"))

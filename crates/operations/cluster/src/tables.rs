@@ -1,11 +1,11 @@
-//! The rules by which tables' rows expire. Tables go by their stored names here.
+//! Tables' sizes, and the rules by which their rows expire. Tables go by their stored names here.
 
 use std::collections::BTreeMap;
 
 use anyhow::{Context, Result, ensure};
 use weir_catalog::intents::Intent;
 use weir_catalog::jobs::{JobId, ListJobs};
-use weir_catalog::ledger::{CanRetain, FloorRule, ListFloors, Retain, StopFloor, TimeColumn};
+use weir_catalog::ledger::{CanRetain, FloorRule, ListFloors, MeasureTables, Retain, StopFloor, TableSize, TimeColumn};
 use weir_catalog::log::ReadVouchedTime;
 use weir_catalog::plan::ReadPlan;
 use weir_runtime::version::ClusterVersion;
@@ -29,6 +29,11 @@ pub async fn schema_of(site: &Site, id: JobId) -> Result<String> {
 /// Each table's rule.
 pub async fn rules(site: JobSite<'_>) -> Result<BTreeMap<String, FloorRule>> {
     site.query(ListFloors).await
+}
+
+/// Each table's size.
+pub async fn sizes(site: &Site) -> Result<BTreeMap<String, TableSize>> {
+    query(site, MeasureTables).await
 }
 
 /// Fails unless the rows of `table` can expire by `column`.

@@ -28,6 +28,18 @@ pub struct Listing {
     has_more_groups: bool,
 }
 
+impl Listing {
+    /// Each listed group and topic, with how many records follow the group's offsets.
+    pub fn lags(&self) -> impl Iterator<Item = (&str, &str, i64)> {
+        self.groups.iter().flat_map(|group| group.lag.iter().map(|(topic, &lag)| (&*group.id, &**topic, lag)))
+    }
+
+    /// Each topic, with the bytes of one copy.
+    pub fn sizes(&self) -> impl Iterator<Item = (&str, u64)> {
+        self.topics.iter().map(|topic| (&*topic.name, topic.bytes))
+    }
+}
+
 #[derive(Debug, Serialize)]
 struct Topic {
     name: String,

@@ -13,7 +13,7 @@ use crate::{Bridge, api, server};
 
 /// Serves one connection. A request that would have reached the machine gets the status 503.
 pub async fn serve_detached(stream: impl AsyncRead + AsyncWrite + Unpin, standing: Standing, users: Option<Users>) {
-    let guard = Arc::new(Guard::new("localhost", Default::default(), users));
+    let guard = Arc::new(Guard::new("localhost", Default::default(), users, None));
     let ticket = Arc::new(Connections::default().admit(Ipv4Addr::LOCALHOST.into()));
     _ = server::converse(stream, Peer { ticket, standing }, api::routes().into_router(guard, Bridge::to_nowhere()))
         .await;

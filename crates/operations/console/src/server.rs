@@ -33,8 +33,9 @@ const ACCEPT_PAUSE: Duration = Duration::from_secs(1);
 pub async fn serve(site: Rc<Site>, listener: std::net::TcpListener) -> Result<()> {
     let credentials = site.host.credentials();
     let users = credentials.as_ref().map(|credentials| Users::open(credentials.folder().join(USERS_FILE)));
+    let certificate = credentials.as_ref().map(|credentials| credentials.folder().join(Credentials::CERTIFICATE_FILE));
     let proof = credentials.map_or(Proof::Secret(site.config().realm()), Proof::Certificate);
-    let guard = Arc::new(Guard::new(&site.machine().host, site.config().deployment, users));
+    let guard = Arc::new(Guard::new(&site.machine().host, site.config().deployment, users, certificate));
     let (bridge, errands) = Bridge::to(site);
     let router = api::routes().into_router(guard, bridge);
     let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;

@@ -48,6 +48,7 @@ pub(crate) async fn serve(broker: Rc<Broker>, mut link: Connection, line: Line, 
     if broker.is_isolated() {
         return;
     }
+    let _counted = broker.settings.metrics.connection();
     let pace = RefCell::new(Pace::new());
     let backlog = Semaphore::new(broker.settings.max_batch_bytes);
     let (queue, answers) = mpsc::channel(MOST_UNANSWERED);

@@ -33,6 +33,7 @@ mod history;
 mod intake;
 mod load;
 mod memory;
+mod metrics;
 mod pace;
 mod recoded;
 mod refusals;
@@ -57,6 +58,7 @@ use std::convert::Infallible;
 use std::{io, rc::Rc, time::Duration};
 
 pub use history::show_formats;
+pub use metrics::Metrics;
 pub use weir_catalog::log::{LogLimits, LogPolicy, Retention};
 use weir_meta::Meta;
 use weir_runtime::{Address, Host};
@@ -119,6 +121,8 @@ pub struct Settings {
     pub member_bytes: usize,
     /// How often the catalog is told that a group still has members.
     pub group_renewal: Duration,
+    /// Where it counts.
+    pub metrics: Metrics,
 }
 
 impl Settings {
@@ -148,6 +152,7 @@ impl Settings {
             users_bytes: 1 << 30,
             member_bytes: 64 << 20,
             group_renewal: Duration::from_secs(600),
+            metrics: Metrics::default(),
         }
     }
 }

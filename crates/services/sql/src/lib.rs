@@ -17,6 +17,7 @@ mod engine;
 mod error;
 #[doc(hidden)]
 pub mod fuzzing;
+mod metrics;
 mod node;
 mod objects;
 mod protocol;
@@ -43,6 +44,7 @@ use weir_runtime::Host;
 use weir_store::Store;
 
 pub use crate::backend::run_backend;
+pub use crate::metrics::Metrics;
 use crate::node::Node;
 use crate::source::Source;
 
@@ -51,6 +53,7 @@ use crate::source::Source;
 /// `host` must be a real one: this uses the operating system's sockets and processes.
 pub async fn serve(host: Host, meta: Meta, store: Store, settings: Settings) -> io::Result<Infallible> {
     let listener = protocol::listen(settings.listen)?;
+    settings.metrics.most_connections.set(settings.max_connections as i64);
     let reader = Reader::new(host.clone(), meta.clone(), store);
     reader.keep_for_lookups(settings.lookup_bytes);
     let source = Source::new(host.clone(), meta, reader.clone());
@@ -88,6 +91,8 @@ pub struct Settings {
     pub planning_limit: Duration,
     /// A statement or transaction keeps its epoch's files from being deleted. Its client is disconnected after this long.
     pub hold_limit: Duration,
+    /// Where it counts.
+    pub metrics: Metrics,
 }
 
 impl Settings {
@@ -107,6 +112,7 @@ impl Settings {
             folder: ".".into(),
             planning_limit: Duration::from_secs(5),
             hold_limit: Duration::from_secs(3600),
+            metrics: Metrics::default(),
         }
     }
 }

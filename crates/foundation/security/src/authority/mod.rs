@@ -5,6 +5,7 @@
 //!   authority.pem   what every client trusts
 //!   authority.key   signs certificates, and never goes to a machine
 //!   users.toml      the users, of which each holder's folder has a copy
+//!   names.txt       what every machine is also called, such as a load balancer in front of them
 //!   passwords/      one file for each of the first users
 //!   m1/ m2/ …       what each machine gets
 //!   operator/       what a computer needs to run `weir status` or `weir import`
@@ -16,8 +17,10 @@ mod tests;
 
 use std::fs::{self, DirBuilder, File};
 use std::io::{self, Read, Write};
+use std::net::IpAddr;
 use std::os::unix::fs::{DirBuilderExt, MetadataExt, PermissionsExt, fchown};
 use std::path::{Path, PathBuf};
+use std::str::FromStr;
 use std::time::Duration;
 
 use anyhow::{Context, Result, anyhow, ensure};
@@ -30,12 +33,33 @@ const KEY_FILE: &str = "authority.key";
 const PASSWORDS_FOLDER: &str = "passwords";
 /// In a machine's folder: the host that its certificate is for, so that a renewal needs nothing else.
 const HOST_FILE: &str = "host";
+const NAMES_FILE: &str = "names.txt";
 
 /// The folder that holds the authority's key.
 pub struct Authority {
     root: PathBuf,
     key: KeyPair,
     lifetime: Duration,
+}
+
+/// Names or addresses by which clients may reach any machine. They are written with commas between them.
+#[derive(Clone, Debug)]
+pub struct SharedNames(Vec<String>);
+
+impl FromStr for SharedNames {
+    type Err = anyhow::Error;
+
+    fn from_str(text: &str) -> Result<SharedNames> {
+        let is_label = |label: &str| {
+            (1..=63).contains(&label.len()) && label.bytes().all(|it| it.is_ascii_alphanumeric() || it == b'-')
+        };
+        let check = |name: &str| {
+            let is_name = name.len() <= 253 && name.split('.').all(is_label);
+            ensure!(is_name || name.parse::<IpAddr>().is_ok(), "`{name}` is neither a host's name nor an IP address");
+            Ok(name.to_owned())
+        };
+        text.split_terminator(',').map(check).collect::<Result<_>>().map(SharedNames)
+    }
 }
 
 impl Authority {
@@ -90,7 +114,8 @@ impl Authority {
         [KEY_FILE, Credentials::AUTHORITY_FILE, USERS_FILE].iter().try_for_each(|file| self.copy(file, root))?;
         let passwords =
             [Authority::ADMIN, Authority::PRODUCER, Authority::READER].map(|it| format!("{PASSWORDS_FOLDER}/{it}"));
-        passwords.iter().filter(|file| self.root.join(file).exists()).try_for_each(|file| self.copy(file, root))?;
+        let optional = passwords.iter().map(String::as_str).chain([NAMES_FILE]);
+        optional.filter(|file| self.root.join(file).exists()).try_for_each(|file| self.copy(file, root))?;
         Authority::open(root)
     }
 
@@ -102,6 +127,17 @@ impl Authority {
     /// Makes its certificates last for `lifetime`.
     pub fn issuing_for(self, lifetime: Duration) -> Authority {
         Authority { lifetime, ..self }
+    }
+
+    /// Has every machine's certificate that is issued from now on also name `names`, in place of any earlier ones.
+    pub fn set_shared_names(&self, SharedNames(names): &SharedNames) -> Result<()> {
+        write_secret(&self.root.join(NAMES_FILE), format!("{}\n", names.join(",")))
+    }
+
+    fn shared_names(&self) -> Result<SharedNames> {
+        let path = self.root.join(NAMES_FILE);
+        let text = if path.exists() { fs::read_to_string(&path)? } else { String::new() };
+        text.trim().parse().with_context(|| format!("cannot read {}", path.display()))
     }
 
     /// Makes or replaces the folder of the machine `name`, which others reach at `host`. That may be several, separated by commas.
@@ -140,7 +176,9 @@ impl Authority {
 
     fn issue(&self, name: &str, host: Option<&str>) -> Result<PathBuf> {
         let (folder, key) = (self.root.join(name), certificates::new_key()?);
-        let certificate = certificates::of_holder(&self.key, &key, name, host, self.lifetime)?;
+        let SharedNames(shared) = self.shared_names()?;
+        let hosts = host.map(|host| [vec![host.to_owned()], shared].concat().join(","));
+        let certificate = certificates::of_holder(&self.key, &key, name, hosts.as_deref(), self.lifetime)?;
         if !folder.exists() {
             make_folder(&folder)?;
             hand_over(&File::open(&folder)?, &self.root)?;

@@ -19,6 +19,7 @@ mod restore;
 mod serving;
 mod site;
 mod supervisor;
+mod tallies;
 
 use std::net::TcpListener;
 use std::path::{Path, PathBuf};
@@ -54,6 +55,7 @@ pub use site::{
     DISK_PATH, FILE_PATH, KNOWN_PLAN_PATH, PROCESSES_PATH, PROSPECTS_PATH, Prospects, SOCKETS_PATH, Site, USAGE_PATH,
 };
 use supervisor::{Code, Program};
+pub use tallies::publish_metrics;
 
 use crate::config::{remember_founding, remember_plan, remembered_plan, remembered_version};
 use crate::process::LOCAL_VARIABLE;

@@ -16,6 +16,7 @@ use weir_runtime::{Host, Moment};
 use super::disk::{DiskGauge, DiskReading};
 use super::folder::Folder;
 use super::gauge::{Gauge, Reading};
+use super::tallies::Tallies;
 use super::{Launcher, ProgramReport, Programs};
 use crate::process::ProcessTable;
 use crate::status::QUORUM_PATIENCE;
@@ -67,6 +68,7 @@ pub struct Site {
     pub(super) is_temporary: bool,
     pub(crate) programs: Programs,
     pub(super) redirections: Redirections,
+    pub(super) tallies: Tallies,
     pub(super) restart_hindrance: RefCell<Option<String>>,
     pub(super) bucket_problem: RefCell<Option<String>>,
     pub(super) serving: super::serving::Serving,
@@ -110,6 +112,7 @@ impl Site {
             is_temporary: launcher.is_temporary,
             programs: Programs::default(),
             redirections: Redirections::new()?,
+            tallies: Tallies::new()?,
             restart_hindrance: RefCell::default(),
             bucket_problem: RefCell::default(),
             serving: Default::default(),
@@ -190,6 +193,11 @@ impl Site {
     /// This machine's part of it.
     pub fn machine(&self) -> Machine {
         self.config().machine(&self.name).expect("a machine that was removed ends").clone()
+    }
+
+    /// What its broker and its ledger node have counted, in Prometheus's text format.
+    pub fn counted_metrics(&self) -> String {
+        self.tallies.read()
     }
 
     /// How the whole cluster is doing. This asks every machine.

@@ -57,7 +57,10 @@ impl Program {
                     let place = format!("/proc/{}/fd/{}", std::process::id(), description.as_raw_fd());
                     let mut command = Command::new(OWN_IMAGE);
                     command.arg0("weir").env(Config::VARIABLE, place);
-                    self.run_once(folder, command).await
+                    command.envs(site.tallies.path(self.node.role).map(|path| (super::tallies::VARIABLE, path)));
+                    let outcome = self.run_once(folder, command).await;
+                    site.tallies.clear(self.node.role);
+                    outcome
                 };
                 repeat(&self.node.name(), run).await
             }

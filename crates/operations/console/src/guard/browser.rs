@@ -3,10 +3,15 @@
 //! Loopback is no defence against that, and neither is a login, which a browser repeats by itself.
 
 use std::net::IpAddr;
+use std::path::Path;
 
 use axum::extract::Request;
 use axum::http::uri::Authority;
 use axum::http::{HeaderMap, HeaderValue, Method, StatusCode};
+use tokio_rustls::rustls::client::verify_server_name;
+use tokio_rustls::rustls::pki_types::pem::PemObject;
+use tokio_rustls::rustls::pki_types::{CertificateDer, ServerName};
+use tokio_rustls::rustls::server::ParsedCertificate;
 
 use crate::Failure;
 
@@ -23,15 +28,25 @@ const PROTECTIONS: [(&str, &str); 6] = [
 ];
 
 /// Anybody can point a name of theirs at this machine, and the browser then takes their page for one of ours. Nobody
-/// can do that with an address, with `localhost`, or with the machine's `own` name. Tunnels change the port.
-pub(super) fn check_host(headers: &HeaderMap, own: &str) -> Result<(), Failure> {
+/// can do that with an address, with `localhost`, with the machine's `own` name, or with one in its `certificate`. Tunnels change the port.
+pub(super) fn check_host(headers: &HeaderMap, own: &str, certificate: Option<&Path>) -> Result<(), Failure> {
     let authority = header(headers, "host").and_then(|host| host.parse::<Authority>().ok());
     let name = authority.as_ref().map_or("", |authority| authority.host().trim_matches(['[', ']']));
-    if name.parse::<IpAddr>().is_ok() || name.eq_ignore_ascii_case("localhost") || name.eq_ignore_ascii_case(own) {
+    if name.parse::<IpAddr>().is_ok()
+        || name.eq_ignore_ascii_case("localhost")
+        || name.eq_ignore_ascii_case(own)
+        || certificate.and_then(|file| find_name(file, name)).is_some()
+    {
         return Ok(());
     }
-    let advice = "this console answers only to an IP address, `localhost`, or its `host` in cluster.toml";
+    let advice = "this console answers only to an IP address, `localhost`, its `host` in cluster.toml, or a name in its certificate";
     Err(Failure::new(StatusCode::MISDIRECTED_REQUEST, advice))
+}
+
+/// The file is read each time, since a renewal may add names.
+fn find_name(certificate: &Path, name: &str) -> Option<()> {
+    let (name, certificate) = (ServerName::try_from(name).ok()?, CertificateDer::from_pem_file(certificate).ok()?);
+    verify_server_name(&ParsedCertificate::try_from(&certificate).ok()?, &name).ok()
 }
 
 /// Another site may link to the front page, as an alert does, and do nothing else.

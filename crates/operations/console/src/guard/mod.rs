@@ -5,6 +5,7 @@ mod login;
 mod turn;
 mod unread;
 
+use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -37,6 +38,7 @@ const LOGGED_BYTES: usize = 1024;
 pub(crate) struct Guard {
     /// The machine's `host` in `cluster.toml`.
     host: String,
+    certificate: Option<PathBuf>,
     deployment: HeaderValue,
     /// Only a secured cluster has any. On an open one anybody may look, but a change may run a program, and so needs the
     /// cluster's secret.
@@ -65,10 +67,10 @@ pub(crate) struct Admission {
 }
 
 impl Guard {
-    /// That of a machine on `host`. Only a secured cluster has `users`.
-    pub fn new(host: &str, deployment: Deployment, users: Option<Users>) -> Guard {
+    /// That of a machine on `host`. Only a secured cluster has `users` and a `certificate`.
+    pub fn new(host: &str, deployment: Deployment, users: Option<Users>, certificate: Option<PathBuf>) -> Guard {
         let deployment = deployment.to_string().try_into().expect("digits may stand in a header");
-        Guard { host: host.to_owned(), deployment, logins: users.map(Logins::new) }
+        Guard { host: host.to_owned(), certificate, deployment, logins: users.map(Logins::new) }
     }
 
     /// What the log is to call a sender who has this `access`, and what it has proved.
@@ -100,7 +102,8 @@ impl Admission {
 
 /// Keeps other sites' pages and other deployments' commands out, on every path.
 pub(crate) async fn screen(State(guard): State<Arc<Guard>>, request: Request, next: Next) -> Response {
-    let verdict = browser::check_host(request.headers(), &guard.host).and_then(|()| browser::check_origin(&request));
+    let verdict = browser::check_host(request.headers(), &guard.host, guard.certificate.as_deref())
+        .and_then(|()| browser::check_origin(&request));
     let is_astray = request.headers().get(DEPLOYMENT_HEADER).is_some_and(|wanted| wanted != guard.deployment);
     let mut response = match verdict {
         Ok(()) if is_astray => {

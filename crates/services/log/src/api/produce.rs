@@ -86,6 +86,7 @@ pub(super) async fn begin<'a>(
     }
     drop(recoded);
     if request.acks == 0 {
+        checks.iter().for_each(|check| broker.settings.metrics.note_batch(check.as_ref().err().map(|it| it.code)));
         // Such a client hears of trouble only by losing its connection.
         ensure!(foreseen.is_none() && checks.iter().all(Result::is_ok), "a batch that asked for no answer was refused");
         return Ok(ready(Ok(None)).boxed_local());
@@ -125,6 +126,12 @@ pub(super) async fn begin<'a>(
         }
         if is_refused_whole {
             whole_requests::put_final_errors_first(&mut response);
+        }
+        if !is_relayed {
+            let (metrics, answers) =
+                (&broker.settings.metrics, response.responses.iter().flat_map(|it| &it.partition_responses));
+            answers.for_each(|answer| metrics.note_batch(ErrorCode::try_from_code(answer.error_code)));
+            metrics.note_wait(host.now() - asked_at, slowing);
         }
         call.encode(&response)
     }))

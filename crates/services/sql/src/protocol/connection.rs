@@ -62,7 +62,10 @@ impl Connection {
 
     pub async fn run(mut self) -> io::Result<()> {
         loop {
-            match self.receive().await? {
+            let message = self.receive().await?;
+            let is_query = !self.skipping && matches!(message, Incoming::Query(_) | Incoming::Execute { .. });
+            let began = is_query.then(Instant::now);
+            match message {
                 Incoming::Terminate => return Ok(()),
                 Incoming::Sync => self.finish_exchange().await?,
                 _ if self.skipping => {}
@@ -78,6 +81,9 @@ impl Connection {
                     let wire = &mut self.link.wire;
                     if self.skipping { wire.flush().await? } else { wire.flush_if_full().await? }
                 }
+            }
+            if let Some(began) = began {
+                self.node.settings.metrics.query_seconds.observe(began.elapsed().as_secs_f64());
             }
         }
     }
@@ -107,6 +113,7 @@ impl Connection {
                     self.named.end_transaction(false);
                 }
                 self.session.fail();
+                self.node.settings.metrics.add_errors(error.state, 1);
                 self.link.wire.send_error(&error);
             }
         }

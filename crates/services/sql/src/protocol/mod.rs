@@ -72,7 +72,13 @@ async fn receive(socket: TcpStream, peer: SocketAddr, node: Rc<Node>, door: Rc<D
     match tokio::time::timeout(STARTUP_LIMIT, greeting).await.unwrap_or_else(|late| Err(late.into())) {
         Ok(Some((wire, client, variables))) => {
             let connection = Connection::new(wire, node.clone(), client, variables);
-            node.host.spawn(async move { connection.run().await.unwrap_or_else(note) }).detach();
+            let connections = node.settings.metrics.connections.clone();
+            let serve = async move {
+                connections.inc();
+                connection.run().await.unwrap_or_else(note);
+                connections.dec();
+            };
+            node.host.spawn(serve).detach();
         }
         Ok(None) => {}
         Err(error) => note(error),

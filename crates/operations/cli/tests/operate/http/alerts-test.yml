@@ -10,6 +10,10 @@ tests:
       - { series: 'weir_lag_promise_seconds{job="weir", instance="a"}', values: 20x42 }
       - { series: 'weir_quorum{job="weir", instance="a"}', values: 1x42 }
       - { series: 'weir_quorum{job="weir", instance="cut off"}', values: 0x42 }
+      - { series: 'weir_produce_errors_total{job="weir", instance="a", error="RequestTimedOut"}', values: 0x10 50 90x31 }
+      - { series: 'weir_query_errors_total{job="weir", instance="a", sqlstate="57P03"}', values: 0x10 5 9x31 }
+      - { series: 'weir_query_errors_total{job="weir", instance="a", sqlstate="42601"}', values: 0+5x42 }
+      - { series: 'weir_consumer_lag_records{job="weir", instance="a", group="g", topic="t"}', values: 90000x42 }
     promql_expr_test:
       - { expr: 'max_over_time(ALERTS{alertstate="firing"}[10m])', eval_time: 10m, exp_samples: [] }
 
@@ -29,6 +33,16 @@ tests:
       - { series: 'weir_disk_free_bytes{job="weir", instance="a"}', values: 1x80 }
       - { series: 'weir_disk_used_bytes{job="weir", instance="a"}', values: 9x80 }
       - { series: 'weir_certificate_expiry_timestamp_seconds{job="weir", instance="a"}', values: 86400x80 }
+      - { series: 'weir_produce_errors_total{job="weir", instance="a", error="NotEnoughReplicas"}', values: 0+9x80 }
+      - { series: 'weir_produce_errors_total{job="weir", instance="a", error="InvalidRecord"}', values: 0x60 1x19 }
+      - { series: 'weir_produce_seconds_bucket{job="weir", instance="a", le="1.0"}', values: 0+90x80 }
+      - { series: 'weir_produce_seconds_bucket{job="weir", instance="a", le="2.5"}', values: 0+100x80 }
+      - { series: 'weir_produce_seconds_bucket{job="weir", instance="a", le="+Inf"}', values: 0+100x80 }
+      - { series: 'weir_consumer_lag_records{job="weir", instance="a", group="g", topic="t"}', values: 0+20000x80 }
+      - { series: 'weir_query_errors_total{job="weir", instance="a", sqlstate="57P03"}', values: 0+9x80 }
+      - { series: 'weir_sql_connections{job="weir", instance="a"}', values: 90x80 }
+      - { series: 'weir_sql_connections_limit{job="weir", instance="a"}', values: 100x80 }
+      - { series: 'weir_table_floor_rising{job="weir", instance="a", table="intervals"}', values: 0x80 }
     promql_expr_test:
       - expr: count by (alertname) (ALERTS{alertstate="firing"})
         eval_time: 20m
@@ -44,3 +58,10 @@ tests:
           - { labels: '{alertname="WeirInputOutrunsDisks"}', value: 1 }
           - { labels: '{alertname="WeirStoresAreFull"}', value: 1 }
           - { labels: '{alertname="WeirCertificateExpires"}', value: 1 }
+          - { labels: '{alertname="WeirProducersAreRefused"}', value: 1 }
+          - { labels: '{alertname="WeirProducersSendBadBatches"}', value: 1 }
+          - { labels: '{alertname="WeirProducersWait"}', value: 1 }
+          - { labels: '{alertname="WeirConsumerFallsBehind"}', value: 1 }
+          - { labels: '{alertname="WeirQueriesFail"}', value: 1 }
+          - { labels: '{alertname="WeirConnectionsRunOut"}', value: 1 }
+          - { labels: '{alertname="WeirRowsDoNotExpire"}', value: 1 }

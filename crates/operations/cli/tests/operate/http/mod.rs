@@ -1,6 +1,7 @@
 //! The console's port: who gets in, and what it tells a monitoring system.
 
 mod browsers;
+mod containers;
 mod crowds;
 mod logins;
 mod monitoring;

@@ -48,6 +48,7 @@ fn metrics_and_logs_tell_of_a_stuck_commit_and_of_a_lost_quorum() {
     assert!(well["weir_quorum"] == 1.0 && well["weir_lag_promise_seconds"] == 2.0, "{well:?}");
     succeed(cluster.dir(), "backup --dir . --to backup");
     until(&cluster, |now| now.contains_key("weir_backup_age_seconds"));
+    check_clients_are_counted(&cluster);
     check_page(&cluster, &scrape(&cluster));
 
     restart(&[JSON_LOGS, NO_COMMITS]);
@@ -82,6 +83,39 @@ fn metrics_tell_of_a_stuck_commit_in_postgres() {
     until(&cluster, |now| now.get("weir_precommitted_transactions") == Some(&0.0));
     server.kill();
     until(&cluster, |now| !now.contains_key("weir_precommitted_transactions"));
+}
+
+/// Has a producer, a consumer and a reader each do something right and something wrong, and gives a table a floor.
+fn check_clients_are_counted(cluster: &LocalCluster) {
+    let script = r#"
+        kcat() { command kcat -b $KAFKA -X security.protocol=SASL_SSL -X ssl.ca.location=$CA -X sasl.mechanism=SCRAM-SHA-256 \
+            -X sasl.username=$1 -X sasl.password=$(cat credentials/passwords/$1) "${@:2}"; }
+        send() { for at in $@; do echo "1|{\"meter\":1,\"at\":$at,\"milli_wh\":5}"; done | kcat producer -P -t readings -K '|'; }
+        export PGPASSWORD=$(cat credentials/passwords/reader)
+        ask() { psql -XAtc "$1" "postgresql://reader@$LEDGER/weir?sslmode=verify-full&sslrootcert=$CA"; }
+        now=$(($(date +%s) / 900 * 900))
+        send $now $((now - 900)) || exit
+        kcat reader -G watchers -e -X auto.offset.reset=earliest readings || exit
+        send $((now - 1800)) $((now - 2700)) $((now - 3600)) || exit
+        head -c 3000000 /dev/zero | tr '\0' x | kcat producer -P -t readings -X message.max.bytes=9000000 && exit 1
+        for try in {1..300}; do [[ $(ask 'SELECT count(*) FROM intervals') == 4 ]] && break; sleep 0.2; done
+        ! ask 'SELECT * FROM nothing'"#;
+    let (mut shell, ca) = (Command::new("bash"), cluster.config().authority_file().unwrap());
+    shell.env("KAFKA", cluster.kafka()[0].to_string()).env("LEDGER", cluster.ledger()[0].to_string()).env("CA", ca);
+    let output = shell.args(["-c", script]).current_dir(cluster.dir()).output().unwrap();
+    assert!(output.status.success(), "{}", String::from_utf8_lossy(&output.stderr));
+    succeed(cluster.dir(), "table retain intervals --by start --for 1day --delete --dir .");
+    let expected = [
+        (r#"weir_consumer_lag_records{group="watchers",topic="readings"}"#, 3.0),
+        (r#"weir_produce_errors_total{error="MessageTooLarge"}"#, 1.0),
+        (r#"weir_query_errors_total{sqlstate="42P01"}"#, 1.0),
+        (r#"weir_table_rows{table="intervals"}"#, 4.0),
+        (r#"weir_table_floor_rising{table="intervals"}"#, 1.0),
+        ("weir_sql_connections", 0.0),
+    ];
+    let now = until(cluster, |now| expected.iter().all(|(name, value)| now.get(*name) == Some(value)));
+    let counts = ["weir_produce_seconds_count", "weir_produce_batches_total", "weir_query_seconds_count"];
+    assert!(counts.iter().all(|&name| now[name] >= 3.0) && now["weir_kafka_connections"] > 0.0, "{now:?}");
 }
 
 /// Prometheus accepts it, it has all that the alerts use, and all of it is documented.

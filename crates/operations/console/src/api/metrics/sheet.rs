@@ -7,10 +7,10 @@ use prometheus_client::encoding::{DescriptorEncoder, text};
 use prometheus_client::metrics::MetricType;
 use prometheus_client::registry::Registry;
 
-#[derive(Debug, Default)]
+#[derive(Clone, Debug, Default)]
 pub(super) struct Sheet(Vec<Metric>);
 
-#[derive(Debug)]
+#[derive(Clone, Debug)]
 pub(super) struct Metric {
     name: &'static str,
     help: &'static str,
@@ -21,6 +21,10 @@ impl Sheet {
     /// Adds a counter if `name` ends in `_total`, and otherwise a gauge.
     pub fn metric(&mut self, name: &'static str, help: &'static str) -> &mut Metric {
         self.0.push_mut(Metric { name, help, samples: Vec::new() })
+    }
+
+    pub fn append(&mut self, Sheet(metrics): Sheet) {
+        self.0.extend(metrics);
     }
 
     pub fn into_text(self) -> String {
