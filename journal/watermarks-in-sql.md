@@ -74,10 +74,11 @@ Two workers took ten equal stretches of events, of 2,000 keys at 1,000 events fo
 
 | view | build | events | state, first and last stretch | workers' µs an event, first and last |
 | --- | --- | --- | --- | --- |
-| a count for each key and 10 s | after | 4 million | 77 kB, 76 kB | 15.3, 15.2 |
+| a count for each key and 10 s | after | 10 million | 77 kB, 78 kB | 17.5, 15.9 |
 | an interval join of 1 s | before | 500,000 | not measured | 6.0, 67.8 |
 | | after | 500,000 | 293 kB, 291 kB | 54.8, 60.4 |
 
+With budgets of 32 MiB, the two counting workers' memory rose from 88 to 194 MiB over the first six stretches, and then stayed there.
 Both builds gave the join the same 62,731 rows, by count and sum.
 
 ## Where it meets other features
@@ -87,6 +88,7 @@ Both builds gave the join the same 62,731 rows, by count and sum.
 | a name that is dropped or used again | Times go by the source's id, and begin anew with a source that is new. `watermarks` keeps the last row of a source that is gone |
 | a backup and a restore | Partitions' times, watermarks and `now()` are in the checkpoint. No test restores them |
 | expiry and compaction | The offsets of late records go when those expire |
+| a floor on a view's table | The table then gives no past. The upgrade is refused with a second source, even if the log has all records: workers must agree on where a past comes from, and the checkpoint does not know of floors |
 | a rescale, a crash, and an upgrade of the job | Drawn in `sqljob/tests/windows`, where PostgreSQL judges every epoch, its rejects and its watermarks. A recovery starts the wait for idleness again |
 | a rolling upgrade | Watermarks and `now()` need cluster version 3. `TUMBLE` and `HOP` alone plan to what 0.3.0 runs |
 | a slow bucket, or a full disk | As for any state |

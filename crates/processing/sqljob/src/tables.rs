@@ -3,13 +3,16 @@
 //! A generation begins with its checkpoint committed, and commits nothing until its first epoch is over. So if the view had
 //! an answer at that checkpoint, its table has just what the node has given.
 
-use anyhow::{Result, ensure};
+use anyhow::{Context, Result, ensure};
 use datafusion::arrow::datatypes::DataType;
 use weir::{Environment, Pipeline};
 use weir_engine::BatchOutput;
 use weir_ledger::{Epoch, Reader, Slices, Snapshot};
 use weir_sql::views::ViewScan;
 use weir_views::Changes;
+
+const HAS_FLOOR: &str = "a new view or sink needs all rows of a view that has since been given a floor. Cancel the upgrade, \
+    or upgrade to the old file";
 
 /// One worker's way to the ledger.
 pub(crate) struct Tables {
@@ -36,7 +39,7 @@ impl Tables {
         let (environment, table, first_epoch, slices) =
             (self.environment.clone(), table.to_owned(), self.first_epoch, self.slices.clone());
         let mut scan = output.wait(async move {
-            let snapshot = snapshot_of(&environment, &table).await?;
+            let snapshot = snapshot_of(&environment, &table).await.context(HAS_FLOOR)?;
             let last = snapshot.epoch();
             let next = snapshot.epoch_gaps().last().map_or(last.next(), |gap| gap.next.max(last.next()));
             ensure!(next == first_epoch, "the ledger is at {last}, and the job goes on with {first_epoch}");
@@ -51,9 +54,9 @@ impl Tables {
     }
 }
 
-/// The newest epoch, unless `table` lacks some of its view's rows there.
-pub(crate) async fn snapshot_of(Environment { host, meta, store, .. }: &Environment, table: &str) -> Result<Snapshot> {
+/// The newest epoch. `None` if `table` has a floor there, and so lacks some of its view's rows.
+pub(crate) async fn snapshot_of(Environment { host, meta, store, .. }: &Environment, table: &str) -> Option<Snapshot> {
     let snapshot = Reader::new(host.clone(), meta.clone(), store.clone()).snapshot().await;
-    snapshot.relation(table)?;
-    Ok(snapshot)
+    let is_whole = snapshot.floors().all(|(name, _)| name != table);
+    is_whole.then_some(snapshot)
 }

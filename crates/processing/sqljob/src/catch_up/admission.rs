@@ -45,9 +45,7 @@ impl Admission {
         self.check_provenance(&known).await?;
         self.check_way_back(&known, &read).await?;
         let duties = Duties::new(&self.parts, known, &read.keys().cloned().collect(), false)?;
-        for table in duties.tables.values() {
-            crate::tables::snapshot_of(&self.environment, table).await?;
-        }
+        self.check_tables(&duties).await?;
         let replayed = self.check_history(&duties, &read);
         let changed = duties.parts.iter().enumerate().filter(|(_, duty)| duty.is_new && duty.replays);
         for (source, _) in changed.clone() {

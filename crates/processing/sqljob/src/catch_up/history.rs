@@ -116,6 +116,26 @@ impl Admission {
         bail!(self.refusal(&duties.parts, place, &loss, &other))
     }
 
+    /// Refuses to take a node's history from a table whose old rows have expired.
+    pub async fn check_tables(&self, duties: &Duties) -> Result<()> {
+        for (&node, table) in &duties.tables {
+            if crate::tables::snapshot_of(&self.environment, table).await.is_some() {
+                continue;
+            }
+            let is_read = self.plan.needed_by([node]);
+            let (place, source) =
+                self.plan.sources().find(|(place, _)| is_read[*place]).expect("its rows come from the log");
+            let start = Some(Start::Offsets(self.locate(&source.topic).earliest().await?));
+            bail!(
+                "the {} needs all rows of a view whose table has a floor, and the job's state has freed them. For a view of \
+                 what the log has, keep the job's views and sources as they were, and read `{}`. {NO_PARTIAL_PAST}",
+                self.needing(&duties.parts, node).map_or("new job", |(label, _)| label),
+                self.statement(place, &Source { start, ..source.clone() })
+            );
+        }
+        Ok(())
+    }
+
     /// Says which view suffers this `loss` of records of the source at `place`, and what would do.
     fn refusal(&self, duties: &[Duty], place: usize, loss: &Loss, other: &Source) -> String {
         let output = self.needing(duties, place);

@@ -7,8 +7,10 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use weir::Settings;
+use weir_catalog::ledger::{Retain, TimeColumn, TimeUnit};
 use weir_servers::postgres::Server;
 use weir_simulator::{PlantedBug, Simulation, check_seeds};
+use weir_sql::views::read_directory;
 
 use crate::starts::expire_all;
 use crate::trial::{Record, Trial, settings};
@@ -229,6 +231,27 @@ fn once_records_have_expired_freed_windows_come_from_their_views_table_or_are_re
         let recent = refusal.split('`').nth(1).unwrap_or_else(|| panic!("{refusal}"));
         trial.upgrade(&format!("{renamed}; {recent} {}", other("recent_events"))).await.unwrap();
         assert_eq!(trial.view("other").await, Ok(vec!["20".into()]));
+    });
+}
+
+#[test]
+fn a_table_with_a_floor_never_passes_for_a_whole_past() {
+    check_seeds(0..2, async |simulation| {
+        let job = format!("{EVENTS} CREATE MATERIALIZED VIEW v AS {}", windows("events"));
+        let trial = Trial::start(&simulation, settings(), &job).await;
+        send(&trial, 1, 0..100).await;
+        let table = read_directory(&trial.snapshot().await).await.unwrap().unwrap().remove(0).table;
+        let column = TimeColumn { position: 0, null_flag: Some(1), unit: TimeUnit::Microseconds };
+        let retain = Retain { table, column, keep: Duration::from_secs(86_400), floor_ms: 50_000 };
+        trial.cluster.tool().meta.execute(retain).await.unwrap();
+        send(&trial, 1, 100..110).await;
+        assert!(trial.view("v").await.unwrap().len() < 11);
+        let total = "CREATE MATERIALIZED VIEW total AS SELECT sum(c) FROM";
+        let refusal = trial.upgrade(&format!("{job}; {total} v")).await.unwrap_err();
+        assert!(refusal.contains("the view total needs all rows of a view whose table has a floor"), "{refusal}");
+        let recent = refusal.split('`').nth(1).unwrap();
+        trial.upgrade(&format!("{job}; {recent} {total} ({})", windows("recent_events"))).await.unwrap();
+        assert_eq!(trial.view("total").await, Ok(vec!["110".into()]));
     });
 }
 
