@@ -26,7 +26,7 @@ use crate::{broker::Broker, sequencer::note};
 const JOB_BYTES: usize = 256 << 10;
 const CORES: usize = 8;
 /// Beyond this size, the bytes that [`Effort::Full`] saves between zones are worth more than the time that it takes.
-const SMALL_PIECE_BYTES: usize = 8 << 10;
+const SMALL_PIECE_BYTES: usize = 4 << 10;
 /// The keys of all partitions have so much memory. With their index they take about twice that.
 const BROKER_KEY_BYTES: usize = 192 << 20;
 /// A partition rests for so long, once so many of its bytes in a row have neither shrunk by an eighth nor had new keys.
@@ -81,7 +81,7 @@ struct Task {
 /// Codes the pieces of each partition, on other cores unless they are few. None is coded unless it has been decoded again and compared.
 ///
 /// The partitions must be in order, and none may come twice. A piece has stored batches, perhaps after a note.
-/// `effort` is that for small pieces. Larger ones always get the full one.
+/// `effort` is that for a piece of one small batch. Others always get the full one, which writes a template only once.
 pub(crate) async fn encode(broker: &Broker, ranges: Vec<(PartitionId, Vec<Bytes>)>, effort: Effort) -> Vec<Coded> {
     let Broker { host, encoder, settings, .. } = broker;
     let least_bytes = settings.least_coded_bytes;
@@ -212,7 +212,8 @@ impl HeldKeys {
     fn code_piece(&mut self, plain: &Bytes, may_grow: bool, effort: Effort) -> Option<(Bytes, Vec<Span>)> {
         let batches = plain.slice(note::size_in(plain)..);
         let base_offset = Batch::all_in(batches.clone()).next()?.base_offset();
-        let effort = if batches.len() <= SMALL_PIECE_BYTES { effort } else { Effort::Full };
+        let is_small = batches.len() <= SMALL_PIECE_BYTES && Batch::size_of_first(&batches) == Some(batches.len());
+        let effort = if is_small { effort } else { Effort::Full };
         let (body, needs_dictionary) = piece::encode(&batches, base_offset, &mut self.keys.dictionary, effort).ok()?;
         let (spans, parts) =
             if needs_dictionary { (&self.spans[..], &self.keys.parts[..]) } else { Default::default() };
