@@ -16,7 +16,7 @@ use super::names::{Scope, find, identifier, name_in};
 use super::plan::{columns_of, join};
 use super::{Binder, Relation, refuse_if};
 use crate::catalog::Found;
-use crate::error::{Result, SqlState, unsupported};
+use crate::error::{Result, SqlError, SqlState, unsupported};
 use crate::typed::Typed;
 use crate::types::Declared;
 
@@ -177,6 +177,7 @@ impl Binder<'_> {
                 scope.hidden.extend(hidden.map(|column| (scope.tables[0].0.clone(), column)));
                 Ok((plan, scope))
             }
+            TableFactor::Derived { alias: None, .. } if !self.context.is_job => Err(missing_alias()),
             TableFactor::Derived { subquery, alias, sample: None, .. } => {
                 let relation = self.query(subquery)?;
                 named(self.finish(relation)?, alias.as_ref(), "")
@@ -273,6 +274,11 @@ impl Binder<'_> {
             Err(unsupported(format_args!("{expression} in the place of a constant")))
         }
     }
+}
+
+/// PostgreSQL 15 wants one. A job does not.
+pub(super) fn missing_alias() -> SqlError {
+    SqlState::SYNTAX.error("subquery in FROM must have an alias, as in FROM (SELECT …) AS q")
 }
 
 impl Relation {

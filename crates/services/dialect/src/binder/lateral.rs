@@ -8,7 +8,7 @@ use sqlparser::ast::{Expr, FunctionArg, FunctionArgExpr, TableAlias, TableFactor
 
 use super::call::Call;
 use super::each_row::Shape;
-use super::from::Source;
+use super::from::{Source, missing_alias};
 use super::names::{Scope, identifier, name_in};
 use super::sets::List;
 use super::{Binder, Relation};
@@ -92,8 +92,8 @@ impl Binder<'_> {
             let arguments = self.within(scope.clone(), |binder| binder.expressions(item.arguments.iter().copied()))?;
             return self.function_rows(plan.clone(), &item, &arguments, is_kept);
         }
-        let TableFactor::Derived { subquery, alias, sample: None, .. } = factor else {
-            return Err(unsupported(format_args!("FROM {factor}")));
+        let TableFactor::Derived { subquery, alias: Some(alias), sample: None, .. } = factor else {
+            return Err(missing_alias());
         };
         let (texts, inner) = self.within(scope.clone(), |binder| binder.for_each_row(subquery, Shape::Rows))?;
         let row = self.new_column("row", &DataType::Utf8);
@@ -109,7 +109,7 @@ impl Binder<'_> {
         });
         let mut values: Vec<_> = values.collect();
         let plan = self.extend(plan, &mut values)?;
-        named(Relation { plan, names: inner.names, values }, alias.as_ref(), "")
+        named(Relation { plan, names: inner.names, values }, Some(alias), "")
     }
 
     fn function_rows(
