@@ -9,6 +9,7 @@ use weir_catalog::job::{Epoch, Generation};
 use weir_catalog::{TokenRange, timelines};
 use weir_kafka::KnownBrokers;
 use weir_runtime::Format;
+use weir_runtime::version::ClusterVersion;
 
 use crate::Sink;
 use crate::layout::{Changes, Layout, Misfit, added_fields_part, sink_part};
@@ -127,6 +128,8 @@ pub(crate) struct WorkerSnapshot {
 pub(crate) const FORMAT: Format = Format { name: "the checkpoint", oldest: 10, version: 10 };
 /// An encoded manifest begins with a line of this, its own version, and that of the state which it lists.
 const HEADING: &str = "weir checkpoint ";
+/// The format of the state until cluster version 3, which packs the manifests of tables.
+const STATE_OF_VERSION_2: u32 = 4;
 
 impl Manifest {
     /// The epoch that follows it.
@@ -242,8 +245,9 @@ impl Manifest {
         Ok(())
     }
 
-    pub fn encode(&self) -> Bytes {
-        let heading = format!("{HEADING}{} {}\n", FORMAT.version, weir_state::FORMAT.version);
+    pub fn encode(&self, version: ClusterVersion) -> Bytes {
+        let state = if version >= ClusterVersion::THIRD { weir_state::FORMAT.version } else { STATE_OF_VERSION_2 };
+        let heading = format!("{HEADING}{} {state}\n", FORMAT.version);
         postcard::to_extend(self, heading.into_bytes()).expect("a manifest can always be encoded").into()
     }
 
@@ -273,7 +277,8 @@ mod tests {
 
     #[test]
     fn a_manifest_or_state_of_another_format_is_refused() {
-        assert!(Manifest::decode(&Manifest::default().encode()).is_ok());
+        assert!(Manifest::decode(&Manifest::default().encode(ClusterVersion::THIRD)).is_ok());
+        assert!(Manifest::default().encode(ClusterVersion::SECOND).starts_with(b"weir checkpoint 10 4\n"));
         let refusal = |bytes: &[u8]| Manifest::decode(bytes).unwrap_err().to_string();
         assert!(refusal(b"weir checkpoint 4 1\n").starts_with("the checkpoint has format 4,"));
         assert!(refusal(b"weir checkpoint 10 9\n").starts_with("the job's saved state has format 9,"));

@@ -50,4 +50,4 @@ pub use weir_store::{Bucket, Haste, ObjectError, Objects, object_name};
 
 /// The encoding of keys and values, of tables' pages, of archives' runs and of their manifests. A checkpoint builds on
 /// files of those before it, so its own manifest names this version for all of them.
-pub const FORMAT: weir_runtime::Format = weir_runtime::Format { name: "the job's saved state", oldest: 3, version: 4 };
+pub const FORMAT: weir_runtime::Format = weir_runtime::Format { name: "the job's saved state", oldest: 3, version: 5 };

@@ -229,7 +229,7 @@ impl Committer {
         let is_committed_here = !sinks.is_empty() && sinks.values().all(|sink| sink.commits_in_catalog());
         loop {
             let began = host.now();
-            let written = self.manifests.stage(manifest.encode()).await;
+            let written = self.manifests.stage(manifest.encode(self.environment.meta.version())).await;
             let (epoch, bytes, took) = (manifest.epoch.0, written.span.length, host.now() - began);
             tracing::debug!(target: "phases", epoch, bytes, manifest_us = took.as_micros() as u64, "a manifest is written");
             let checkpoint = Checkpoint { epoch: manifest.epoch, manifest: written.span };

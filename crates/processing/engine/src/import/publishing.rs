@@ -107,5 +107,9 @@ fn manifest_of(shares: impl IntoIterator<Item = BuiltShare>) -> Manifest {
 }
 
 async fn write(environment: &Environment, manifest: &Manifest) -> Written {
-    environment.store.appender(AppenderOptions::default()).write_parts(&[manifest.encode()]).await
+    environment
+        .store
+        .appender(AppenderOptions::default())
+        .write_parts(&[manifest.encode(environment.meta.version())])
+        .await
 }

@@ -75,6 +75,17 @@ impl Addresses {
         (other.last < self.last).then(|| Addresses { first: Address(other.last.0 + 1), last: self.last })
     }
 
+    /// How far it begins after the end of `previous`, and how wide it is. From page to page, these hardly change.
+    pub fn steps_from(self, previous: Option<Addresses>) -> (u128, u128) {
+        (self.first.0.wrapping_sub(previous.map_or(0, |it| it.last.0)), self.last.0.wrapping_sub(self.first.0))
+    }
+
+    /// The reverse of [`Addresses::steps_from`].
+    pub fn with_steps(previous: Option<Addresses>, (gap, width): (u128, u128)) -> Addresses {
+        let first = gap.wrapping_add(previous.map_or(0, |it| it.last.0));
+        Addresses { first: Address(first), last: Address(first.wrapping_add(width)) }
+    }
+
     /// Its part of `amount`, which is spread evenly over `whole`.
     pub fn share_of(self, whole: Addresses, amount: usize) -> usize {
         let width = |range: Addresses| (range.last.0 - range.first.0) as f64 + 1.0;

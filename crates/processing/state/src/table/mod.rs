@@ -8,6 +8,7 @@ mod column;
 mod foresight;
 mod kept;
 mod manifest;
+mod packing;
 mod paging;
 mod places;
 mod sheet;

@@ -54,7 +54,8 @@ impl TableSnapshot {
             holds.entry(span.extent).or_insert_with(|| blob.holds());
             span
         };
-        let sheets = self.0.into_iter().map(|sheet| sheet.map(&mut locate)).collect();
+        let mut sheets = Vec::from_iter(self.0.into_iter().map(|sheet| sheet.map(&mut locate)));
+        sheets.sort_by_key(|sheet| sheet.range);
         (TableManifest { sheets }, Holds::of(holds))
     }
 }

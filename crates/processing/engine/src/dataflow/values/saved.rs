@@ -3,11 +3,12 @@
 use std::any::Any;
 use std::rc::Rc;
 
-use anyhow::Result;
+use anyhow::{Context, Result};
 use async_trait::async_trait;
 use bytes::Bytes;
 use serde_json::Value;
 use weir_catalog::{Token, TokenRange};
+use weir_runtime::version::ClusterVersion;
 use weir_state::Key;
 use weir_state::{
     AddedFields, Pages, Residency, Table, TableManifest, Unfit, Verifier, check_table, decode, needs_seals, scan_table,
@@ -23,6 +24,8 @@ use crate::layout::StateLayout;
 
 /// A description begins with this. None of 0.1.0 does: it would be a zero in two bytes.
 const TAG: [u8; 2] = [0x80, 0];
+/// An `Option` follows the tag. From cluster version 3 on, a [packed](TableManifest::pack) manifest follows this.
+const PACKED_TAG: [u8; 3] = [TAG[0], TAG[1], 2];
 
 /// What the workers of a checkpoint have described.
 enum Described {
@@ -35,6 +38,17 @@ pub(crate) fn are_released(descriptions: &[Bytes]) -> bool {
     !descriptions.iter().all(|description| description.starts_with(&TAG))
 }
 
+fn encode_manifest(manifest: Option<&TableManifest>, version: ClusterVersion) -> Bytes {
+    match manifest {
+        Some(manifest) if version >= ClusterVersion::THIRD => {
+            let mut description = PACKED_TAG.to_vec();
+            manifest.pack(&mut description);
+            description.into()
+        }
+        _ => encode(&(TAG, manifest)),
+    }
+}
+
 impl<K, V> Values<K, V> {
     /// All workers have the same broadcast table, so one saves it.
     fn is_saved_here(&self) -> bool {
@@ -45,8 +59,11 @@ impl<K, V> Values<K, V> {
         if are_released(descriptions) {
             return Ok(Described::Released(Released::decode(self.kind, descriptions)?));
         }
-        let described = decode_all::<([u8; 2], Option<TableManifest>)>(descriptions)?;
-        Ok(Described::Pages(described.into_iter().filter_map(|(_, manifest)| manifest).collect()))
+        let decode = |description: &Bytes| match description.strip_prefix(&PACKED_TAG) {
+            Some(packed) => TableManifest::unpack(packed).context("its list of pages is damaged").map(Some),
+            None => Ok(decode_all::<([u8; 2], Option<TableManifest>)>(std::slice::from_ref(description))?.remove(0).1),
+        };
+        descriptions.iter().filter_map(|it| decode(it).transpose()).collect::<Result<_>>().map(Described::Pages)
     }
 }
 
@@ -125,13 +142,13 @@ impl<K: Key, V: Data> Saved for Values<K, V> {
     /// All copies of a broadcast table are restored from one. The others name their files too, since they still use them.
     fn snapshot(&self, _bytes: &mut Vec<Bytes>) -> Option<Snapshot> {
         let (snapshot, is_saved_here) = (self.table.borrow_mut().snapshot(), self.is_saved_here());
-        let tokens = self.pages.tokens().clone();
+        let (tokens, version) = (self.pages.tokens().clone(), self.context.environment.meta.version());
         (is_saved_here || !snapshot.is_empty()).then_some(())?;
         Some(Box::new(move |_| {
             let (manifest, holds) = snapshot.finish();
             let describe = |range| {
                 let manifest = manifest.within(range);
-                (range, encode(&(TAG, is_saved_here.then_some(&manifest))), manifest.spans())
+                (range, encode_manifest(is_saved_here.then_some(&manifest), version), manifest.spans())
             };
             Box::pin(std::future::ready(Durable { ranges: tokens.ranges().map(describe).collect(), holds }))
         }))
