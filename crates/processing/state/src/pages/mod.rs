@@ -1,4 +1,4 @@
-//! An operator's keys, cut into *pages* of up to a megabyte.
+//! An operator's keys, cut into *pages* of about a megabyte.
 //!
 //! A page is a range of keys in all of the operator's tables. It is saved, leaves memory and comes back as a whole, so
 //! one look says whether a record can be processed. If not, the record waits in the page's [queue](Queues).
@@ -29,6 +29,10 @@ pub use self::reading::Sweep;
 use crate::index::Hash32;
 use crate::{Key, TokenSet};
 
+/// Pages grow alike, and a split has all of a page written anew. So only this part of them is split in one epoch.
+const PAGES_PER_SPLIT: usize = 16;
+const LEAST_SPLITS: usize = 4;
+
 /// The pages of one operator on one worker.
 pub struct Pages {
     name: Rc<str>,
@@ -45,6 +49,8 @@ pub struct Pages {
     /// The pages that have been read, or that are in memory while records wait for them.
     servable: RefCell<BTreeSet<PageId>>,
     too_large: RefCell<BTreeSet<PageId>>,
+    /// How many more splits that could wait are made in this epoch.
+    splits_left: Cell<usize>,
     /// How many pages are not [ready](Pages::is_ready).
     unready: Cell<usize>,
     usage: Cell<PageUsage>,
@@ -132,6 +138,8 @@ struct Page {
     unpacked: u32,
     /// How many records it has had in recent epochs, on average.
     usual_uses: u32,
+    /// Whether an epoch has ended since it was last split.
+    is_old: bool,
 }
 
 #[derive(Default)]
@@ -180,6 +188,7 @@ impl Pages {
             members: RefCell::default(),
             servable: RefCell::default(),
             too_large: RefCell::default(),
+            splits_left: Cell::new(0),
             unready: Cell::new(0),
             usage: Cell::default(),
             has_evicted: Cell::new(false),
@@ -279,9 +288,21 @@ impl Pages {
     }
 
     fn end_epoch(&self) {
-        for (page, uses) in self.pages.borrow_mut().iter_mut().zip(&mut *self.uses.borrow_mut()) {
-            page.usual_uses = page.usual_uses.midpoint(std::mem::take(uses));
+        let mut pages = self.pages.borrow_mut();
+        for ((page, uses), id) in pages.iter_mut().zip(&mut *self.uses.borrow_mut()).zip((0..).map(PageId)) {
+            (page.usual_uses, page.is_old) = (page.usual_uses.midpoint(std::mem::take(uses)), true);
+            if page.is_in_memory() && page.bytes > self.budget.page_limit {
+                self.too_large.borrow_mut().insert(id);
+            }
         }
+        self.splits_left.set(LEAST_SPLITS.max(pages.len() / PAGES_PER_SPLIT));
+    }
+
+    /// Whether a `page` that is too large is left for a later epoch. If it is not, it counts as split.
+    fn postpones_split(&self, page: PageId) -> bool {
+        let Page { is_old, bytes, .. } = self.pages.borrow()[page.index()];
+        let could_wait = is_old && bytes <= 2 * self.budget.page_limit && self.budget.has_room_for_all();
+        could_wait && self.splits_left.replace(self.splits_left.get().saturating_sub(1)) == 0
     }
 
     /// Splits the pages that have grown too large. [`Budget::balance`] does that too.
@@ -294,6 +315,9 @@ impl Pages {
         while let Some(page) = { self.too_large.borrow_mut().pop_first() } {
             if self.pages.borrow()[page.index()].holds > 0 {
                 held.push(page);
+                continue;
+            }
+            if self.postpones_split(page) {
                 continue;
             }
             let mut ends = Vec::new();
@@ -412,6 +436,7 @@ impl Pages {
             *uses
         };
         let usual_uses = halve(&mut self.pages.borrow_mut()[lower.index()].usual_uses);
+        self.pages.borrow_mut()[lower.index()].is_old = false;
         let uses = halve(&mut self.uses.borrow_mut()[lower.index()]);
         self.pages.borrow_mut().push(Page { usual_uses, ..Page::default() });
         self.uses.borrow_mut().push(uses);
