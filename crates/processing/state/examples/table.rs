@@ -36,7 +36,7 @@ fn main() {
         let mut ids: Vec<u64> = (0..count).map(|number| scatter.integer(number).0 >> 1).collect();
         let open = |manifests: &[TableManifest]| {
             let files = files.clone();
-            let budget = Budget::new(&storage, 4 << 30, move || files.writer(weir_state::Haste::Epoch));
+            let budget = Budget::new(&storage, 4 << 30, move |haste| files.writer(haste));
             let pages = Pages::new(&budget, "aggregate", TokenRange::ALL, Residency::WhileThereIsRoom);
             let table = Table::<u64, Meter>::new(&pages, "meters", heap_bytes);
             Table::restore(&table, manifests);

@@ -30,8 +30,8 @@ struct ObjectWriter(Appender);
 
 impl Depot {
     /// A writer of pages, which keeps to `options` when it writes extents.
-    pub fn appender(&self, options: AppenderOptions) -> Appender {
-        self.store.appender(options).bucket_first(Haste::Epoch)
+    pub fn appender(&self, options: AppenderOptions, haste: Haste) -> Appender {
+        self.store.appender(options).bucket_first(haste)
     }
 
     /// The bytes of `span`.

@@ -30,7 +30,7 @@ async fn story(simulation: Simulation) {
     let storage = Storage::new(simulation.host(), cluster.store.clone(), cluster.meta.tokenizer());
     let open_table = |manifests: &[TableManifest]| {
         let store = cluster.store.clone();
-        let budget = Budget::new(&storage, 1 << 20, move || store.writer(weir_state::Haste::Epoch));
+        let budget = Budget::new(&storage, 1 << 20, move |haste| store.writer(haste));
         let pages = Pages::new(&budget, "count", TokenRange::ALL, Residency::Always);
         let table = Table::<u64, u64>::new(&pages, "counts", heap_bytes);
         Table::restore(&table, manifests);

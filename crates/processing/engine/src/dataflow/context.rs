@@ -66,7 +66,7 @@ impl Context {
             (Storage::new(environment.host.clone(), environment.depot(), tokenizer), environment.depot());
         let memory = environment.settings.memory_budget as usize;
         Rc::new(Context {
-            budget: Budget::new(&storage, memory, move || Box::new(depot.appender(EXTENTS))),
+            budget: Budget::new(&storage, memory, move |haste| Box::new(depot.appender(EXTENTS, haste))),
             storage,
             coroutine: Running::default(),
             occupation: Occupation::default(),

@@ -8,7 +8,7 @@ use bytes::Bytes;
 use tokio::sync::Mutex;
 use weir_catalog::extents::{BLOCK_BYTES, ExtentId, Span};
 use weir_runtime::faults::{planted, reached};
-use weir_store::{Rider, Written};
+use weir_store::{Haste, Rider, Written};
 
 use crate::{FileWriter, Holds, StateError, Storage};
 
@@ -20,6 +20,10 @@ const LEAST_EXTENT_BYTES: u64 = 1 << 20;
 const MOST_SPARSE_EXTENTS: usize = 16;
 const MOST_DEAD_BYTES: u64 = 48 << 20;
 const MOST_BYTES_MOVED: u64 = 8 << 20;
+/// An extent is *in use* for so many compactions after it was written to, or lost a quarter of what was live in it.
+const PASSES_IN_USE: u32 = 8;
+/// What is live in such an extent is about to be replaced anyway. So it is moved only at this many times the dead bytes.
+const PATIENCE_IN_USE: u64 = 4;
 
 /// Immutable bytes, which are in memory until they have been written. Clones are cheap.
 #[derive(Clone)]
@@ -78,14 +82,30 @@ pub(crate) struct Blobs {
     pub put_bytes: Cell<usize>,
     pub flushed_bytes: Cell<usize>,
     pub written_bytes: Cell<u64>,
-    /// How long each extent is known to be.
-    ends: RefCell<BTreeMap<ExtentId, u64>>,
+    extents: RefCell<BTreeMap<ExtentId, Usage>>,
+}
+
+/// What is known of an extent that has blobs.
+#[derive(Default)]
+struct Usage {
+    end: u64,
+    /// How many compactions ago it was last seen in use, and what was live in it then.
+    idle_passes: u32,
+    was_live: u64,
+}
+
+impl Usage {
+    fn note_live(&mut self, bytes: u64) {
+        let is_in_use = bytes > self.was_live || bytes <= self.was_live - self.was_live / 4;
+        (self.idle_passes, self.was_live) = if is_in_use { (0, bytes) } else { (self.idle_passes + 1, self.was_live) };
+    }
 }
 
 impl Blobs {
-    pub fn new(storage: &Storage, writer: impl Fn() -> Box<dyn FileWriter> + Clone + 'static) -> Blobs {
-        let [writer, mover] = [writer.clone(), writer].map(|writer| Writer::new(Box::new(writer)));
-        let (all, unwritten, put_bytes, flushed_bytes, written_bytes, ends) = Default::default();
+    pub fn new(storage: &Storage, writer: impl Fn(Haste) -> Box<dyn FileWriter> + Clone + 'static) -> Blobs {
+        let [writer, mover] = [(writer.clone(), Haste::Epoch), (writer, Haste::Background)]
+            .map(|(writer, haste)| Writer::new(Box::new(move || writer(haste))));
+        let (all, unwritten, put_bytes, flushed_bytes, written_bytes, extents) = Default::default();
         Blobs {
             storage: storage.clone(),
             writer,
@@ -96,7 +116,7 @@ impl Blobs {
             put_bytes,
             flushed_bytes,
             written_bytes,
-            ends,
+            extents,
         }
     }
 
@@ -169,14 +189,20 @@ impl Blobs {
     }
 
     fn extents_to_empty(&self, blobs: &[Blob]) -> BTreeSet<ExtentId> {
-        let (mut live, mut ends) = (BTreeMap::<ExtentId, u64>::new(), self.ends.borrow_mut());
+        let (mut live, mut extents) = (BTreeMap::<ExtentId, u64>::new(), self.extents.borrow_mut());
         blobs.iter().filter_map(Blob::span).for_each(|span| *live.entry(span.extent).or_default() += span.length);
-        ends.retain(|extent, _| live.contains_key(extent));
+        extents.retain(|extent, usage| live.get(extent).map(|&bytes| usage.note_live(bytes)).is_some());
         let mut sparse = Vec::from_iter(live.iter().map(|(&extent, &bytes)| (bytes, extent)));
-        sparse.retain(|(bytes, extent)| bytes * WASTE < ends[extent].max(LEAST_EXTENT_BYTES));
-        let dead: u64 = sparse.iter().map(|(bytes, extent)| ends[extent].saturating_sub(*bytes)).sum();
-        if sparse.len() <= MOST_SPARSE_EXTENTS && dead <= MOST_DEAD_BYTES.max(live.values().sum()) {
-            return BTreeSet::new();
+        sparse.retain(|(bytes, extent)| bytes * WASTE < extents[extent].end.max(LEAST_EXTENT_BYTES));
+        let dead = |sparse: &[(u64, ExtentId)]| -> u64 {
+            sparse.iter().map(|(bytes, extent)| extents[extent].end.saturating_sub(*bytes)).sum()
+        };
+        let most_dead = MOST_DEAD_BYTES.max(live.values().sum());
+        if sparse.len() <= MOST_SPARSE_EXTENTS && dead(&sparse) <= PATIENCE_IN_USE * most_dead {
+            sparse.retain(|(_, extent)| extents[extent].idle_passes >= PASSES_IN_USE);
+            if dead(&sparse) <= most_dead {
+                return BTreeSet::new();
+            }
         }
         sparse.sort_unstable();
         sparse.truncate(sparse.len() - sparse.len() / 4);
@@ -214,9 +240,9 @@ impl Blobs {
     }
 
     fn note_end(&self, span: Span) {
-        let mut ends = self.ends.borrow_mut();
-        let end = ends.entry(span.extent).or_default();
-        *end = span.end().max(*end);
+        let mut extents = self.extents.borrow_mut();
+        let usage = extents.entry(span.extent).or_default();
+        *usage = Usage { end: span.end().max(usage.end), ..Usage::default() };
     }
 }
 

@@ -15,7 +15,7 @@ use smallvec::SmallVec;
 use tokio::sync::Notify;
 use weir_runtime::Task;
 use weir_runtime::faults::{planted, reached};
-use weir_store::Rider;
+use weir_store::{Haste, Rider};
 
 use super::blobs::Blobs;
 use super::{PageUsage, Pages, Residency};
@@ -90,7 +90,7 @@ impl Budget {
     pub fn new(
         storage: &Storage,
         bytes: usize,
-        writer: impl Fn() -> Box<dyn FileWriter> + Clone + 'static,
+        writer: impl Fn(Haste) -> Box<dyn FileWriter> + Clone + 'static,
     ) -> Rc<Budget> {
         // So small a budget would also leave an epoch no room for output.
         let shrunk = |bytes| if planted("tables-have-little-room") { bytes / 40 } else { bytes };

@@ -59,7 +59,7 @@ struct Owner<K, V> {
 impl<K: Key, V: weir_state::Data> Owner<K, V> {
     fn restore(world: &World, bytes: usize, tokens: impl Into<TokenSet>, manifests: &[TableManifest]) -> Owner<K, V> {
         let files = world.files.clone();
-        let budget = Budget::new(&world.storage, bytes, move || files.writer(weir_state::Haste::Epoch));
+        let budget = Budget::new(&world.storage, bytes, move |haste| files.writer(haste));
         let pages = Pages::new(&budget, "operator", tokens, Residency::WhileThereIsRoom);
         let table = Table::new(&pages, "table", heap_bytes);
         Table::restore(&table, manifests);
@@ -71,6 +71,9 @@ impl<K: Key, V: weir_state::Data> Owner<K, V> {
         let snapshot = self.table.borrow_mut().snapshot();
         self.budget.flush().await;
         let (manifest, holds) = snapshot.finish();
+        let mut packed = Vec::new();
+        manifest.pack(&mut packed);
+        assert_eq!(TableManifest::unpack(&packed).as_ref(), Some(&manifest));
         (round_trip(&manifest), holds)
     }
 }
