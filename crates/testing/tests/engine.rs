@@ -82,7 +82,7 @@ fn restart_workers(cluster: &TestCluster) {
 #[test]
 fn keys_move_to_the_workers_that_are_alive_and_back() {
     let settings = Settings { workers: 40, interval: Duration::from_secs(1), batch_records: 7, ..Settings::default() };
-    run_with(settings, counting(), async |cluster| {
+    run_with(Settings { most_direct_workers: Some(24), ..settings }, counting(), async |cluster| {
         let processes = cluster.machines().iter().flat_map(|machine| machine.processes());
         let workers: Vec<_> = processes.filter(|process| process.name().contains("worker")).collect();
         for (round, alive) in [40, 39, 1, 7, 26, 40].into_iter().enumerate() {

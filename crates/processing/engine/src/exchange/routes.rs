@@ -1,7 +1,8 @@
 use crate::protocol::WorkerIndex;
 
-/// Up to this many workers all talk to each other directly.
-const MOST_DIRECT: usize = 24;
+/// Up to this many workers all talk to each other directly. That takes more barriers than a grid does, but half of its
+/// hops and far fewer bytes. See `journal/short-checkpoints.md`.
+const MOST_DIRECT: usize = 48;
 
 /// Who sends to whom.
 ///
