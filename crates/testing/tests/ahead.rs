@@ -49,7 +49,7 @@ async fn start(simulation: &Simulation, settings: Settings, bytes: usize, work: 
     TestCluster::on_with(simulation.clone(), Settings { interval: SECOND, ..settings }, lay_out).await
 }
 
-async fn send(cluster: &TestCluster, keys: std::ops::Range<u64>) {
+async fn send(cluster: &TestCluster, keys: impl Iterator<Item = u64>) {
     cluster.send_all("numbers", keys.map(|key| (key.to_string(), key.to_string()))).await;
 }
 
@@ -78,6 +78,19 @@ fn a_barrier_finds_most_of_its_epoch_done_on_direct_routes_and_on_a_grid() {
             expect_rounds(&cluster, 20).await;
         });
     }
+}
+
+#[test]
+fn a_snapshot_goes_ahead_of_the_records_that_wait_behind_its_barrier() {
+    check_seeds(0..1, async move |simulation| {
+        // The worker is 10 s behind, and each snapshot is packed in dozens of steps.
+        let settings = Settings { workers: 1, partitions: 1, ..Settings::default() };
+        let cluster = start(&simulation, settings, 1000, SECOND / KEYS as u32).await;
+        send(&cluster, (0..10).flat_map(|_| 0..KEYS)).await;
+        expect_rounds(&cluster, 10).await;
+        let uploads = Vec::from_iter(cluster.report().await.unwrap().checkpoints.iter().map(|it| it.upload));
+        assert!(uploads.iter().all(|upload| *upload < SECOND / 2), "{uploads:?}");
+    });
 }
 
 #[test]

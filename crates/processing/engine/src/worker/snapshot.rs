@@ -25,6 +25,8 @@ use crate::time::Position;
 /// The least and the most for which a checkpoint waits for the bucket, before it writes to the stores instead.
 const LEAST_BUCKET_PATIENCE: Duration = Duration::from_millis(200);
 const MOST_BUCKET_PATIENCE: Duration = Duration::from_secs(2);
+/// For how long at a time the job stands still, so that a snapshot is encoded at full speed.
+const LONGEST_GIVING_WAY: Duration = Duration::from_millis(20);
 
 /// Loads this worker's keys of every piece of state.
 pub(super) async fn restore(context: &Context, states: &States, deployment: &Deployment) -> Result<(), Failure> {
@@ -86,6 +88,8 @@ struct Uploader {
     context: Rc<Context>,
     reporter: Reporter,
     is_busy: Cell<bool>,
+    /// For how many of the job's turns the upload has not run.
+    idle_turns: Cell<u32>,
     /// How many writes the sinks have made since the state was saved, while they are all that is awaited.
     writes_of_sinks: Cell<Option<u64>>,
     /// Keep each snapshot's files alive until the catalog does.
@@ -112,8 +116,8 @@ type PreCommit = (String, LocalBoxFuture<'static, anyhow::Result<()>>);
 
 impl Snapshots {
     pub fn new(context: &Rc<Context>, reporter: Reporter) -> Snapshots {
-        let (is_busy, writes_of_sinks, holds) = Default::default();
-        let uploader = Uploader { context: context.clone(), reporter, is_busy, writes_of_sinks, holds };
+        let (is_busy, idle_turns, writes_of_sinks, holds) = Default::default();
+        let uploader = Uploader { context: context.clone(), reporter, is_busy, idle_turns, writes_of_sinks, holds };
         Snapshots { uploader: Rc::new(uploader), uploading: RefCell::new(None), last_taken: Cell::new(None) }
     }
 
@@ -128,7 +132,7 @@ impl Snapshots {
         let fixed = host.now();
 
         let task = self.uploader.context.environment.host.spawn(async move {
-            let (outcome, steps) = time_steps(&host, uploader.make_durable(taken)).await;
+            let (outcome, steps) = time_steps(&host, &uploader.idle_turns, uploader.make_durable(taken)).await;
             match outcome {
                 Ok((snapshot, state_bytes)) => {
                     let pause = steps.longest.max(fixed - began);
@@ -150,6 +154,24 @@ impl Snapshots {
         // The interval may have been changed since this process started. But barriers also come up to twice as often.
         let interval = if period > settings.interval / 2 { period.max(settings.interval) } else { period };
         bucket.set_patience((interval / 2).clamp(LEAST_BUCKET_PATIENCE, MOST_BUCKET_PATIENCE));
+    }
+
+    /// Lets other tasks have their turn, and an upload as many as it can use.
+    ///
+    /// An epoch shows only once its last worker has uploaded, and that is as a rule one that is behind with its records
+    /// too. Those cannot show before the next checkpoint, so they wait.
+    pub async fn give_way(&self) {
+        let (Uploader { context, idle_turns, .. }, mut began) = (&*self.uploader, None);
+        let host = &context.environment.host;
+        loop {
+            host.yield_now().await;
+            idle_turns.update(|turns| turns.saturating_add(1));
+            // Two tasks that yield need not take turns strictly, so one turn without a step shows nothing.
+            let is_running = self.is_uploading() && idle_turns.get() <= 2;
+            if !is_running || host.now() >= *began.get_or_insert_with(|| host.now()) + LONGEST_GIVING_WAY {
+                return;
+            }
+        }
     }
 
     pub fn is_uploading(&self) -> bool {
@@ -284,9 +306,10 @@ struct Steps {
     total: Duration,
 }
 
-async fn time_steps<T>(host: &Host, work: impl Future<Output = T>) -> (T, Steps) {
+async fn time_steps<T>(host: &Host, idle_turns: &Cell<u32>, work: impl Future<Output = T>) -> (T, Steps) {
     let (mut work, mut steps) = (pin!(work), Steps::default());
     let timed = poll_fn(|task| {
+        idle_turns.set(0);
         let began = host.now();
         let outcome = work.as_mut().poll(task);
         let took = host.now() - began;

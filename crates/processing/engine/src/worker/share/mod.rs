@@ -223,7 +223,7 @@ impl Share {
                 None if took >= LONG_SLICE && self.snapshots.is_uploading() => {
                     self.context.environment.host.sleep((took / 10).min(LONGEST_PAUSE)).await
                 }
-                None => self.context.environment.host.yield_now().await,
+                None => self.snapshots.give_way().await,
             }
         }
     }
