@@ -39,11 +39,10 @@ const FULL_SHIPMENT_BYTES: u64 = 16 << 20;
 pub(crate) struct Exchange {
     here: WorkerIndex,
     routes: Routes,
+    peer_count: usize,
     lanes: BTreeMap<Lane, Channels>,
     /// Peers for which something may be due.
     stirred: BTreeSet<WorkerIndex>,
-    /// Whether the epoch is about to end, so that what is relayed must not wait for more.
-    pub expects_barrier: bool,
 }
 
 /// A parcel to work on, of which [`Exchange::drained`] must then be told.
@@ -76,7 +75,8 @@ impl Exchange {
         };
         let lanes = (1..=last_stage.0).flat_map(|stage| Lane::both(Stage(stage)));
         let lanes = lanes.map(|lane| (lane, channels(lane.hop))).collect();
-        Exchange { here, routes, lanes, stirred: routes.peers(here).collect(), expects_barrier: false }
+        let stirred = BTreeSet::from_iter(routes.peers(here));
+        Exchange { here, routes, peer_count: stirred.len(), lanes, stirred }
     }
 
     /// Queues `parcel` for its addressee's `stage`. Callers stay in bounds by asking [`Exchange::has_room_after`].
@@ -116,6 +116,11 @@ impl Exchange {
             channels.window.is_fixed()
                 || lane.stage > stage && channels.outgoing.iter().any(|channel| channel.was_heavy)
         })
+    }
+
+    /// How many messages a flush takes.
+    pub fn peer_count(&self) -> usize {
+        self.peer_count
     }
 
     /// Sends what is queued for `stage`, as credit allows, however little it is.
@@ -162,11 +167,7 @@ impl Exchange {
                     && self.lane(column).to(parcel.addressee).is_some_and(|onward| onward.has_room())
                 {
                     self.drain(now, row, channel, parcel.rest(), 0);
-                    let addressee = parcel.addressee;
                     self.send(row.stage, parcel);
-                    if self.expects_barrier {
-                        self.lane(column).to(addressee).into_iter().for_each(Outgoing::flush);
-                    }
                 }
             }
             if let Some((epoch, reading)) = self.lanes[&column].deferred_barrier

@@ -95,6 +95,7 @@ impl Share {
         self.context.budget.end_epoch();
         self.snapshots.take(dataflow, epoch, alignment, self.paces.iter().map(|pace| pace.borrow().busy).sum());
         self.exchange.borrow_mut().note_alignment(alignment);
+        self.forecast.last_alignment.set(alignment);
         self.exchange.borrow_mut().lift_barriers(self.now(), epoch);
         self.epoch.set(epoch.next());
         self.closing.set(None);

@@ -42,7 +42,6 @@ const LONG_SLICE: Duration = Duration::from_millis(100);
 const LONGEST_PAUSE: Duration = Duration::from_millis(50);
 /// An epoch is hurried at this much output, whatever the budget.
 const MOST_BUFFERED_BYTES: u64 = 512 << 20;
-const FLUSH_PERIOD: Duration = Duration::from_millis(500);
 
 pub(super) struct Share {
     context: Rc<Context>,
@@ -171,28 +170,8 @@ impl Share {
             biased;
             never = peers.watch(&self.reporter, &self.stirred, || self.exchange.borrow().awaited_peers(self.aligning())) => Ok(never),
             never = self.keep_flushing() => Ok(never),
-            never = self.keep_ahead_of_barriers() => Ok(never),
             outcome = pump.select_next_some() => outcome,
         }
-    }
-
-    async fn keep_flushing(&self) -> Infallible {
-        loop {
-            self.stirred.notified().await;
-            self.context.environment.host.tick(FLUSH_PERIOD).await;
-            let dataflow = self.dataflow.borrow();
-            for stage in (1..=dataflow.last_stage().0).map(Stage) {
-                if self.exchange.borrow().needs_flushing(stage) {
-                    self.flush(&dataflow, stage);
-                }
-            }
-        }
-    }
-
-    fn flush(&self, dataflow: &Dataflow, stage: Stage) {
-        self.pack_parcels(dataflow, Some(stage));
-        self.exchange.borrow_mut().flush(stage);
-        self.context.waker.wake();
     }
 
     async fn pump(&self, peers: &Peers) -> Result<Infallible, Failure> {
