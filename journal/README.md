@@ -123,6 +123,7 @@ These twenty explain the most, in this order:
 | [many-machines](many-machines.md) | the target with its history, on separate machines |
 | [where-the-time-goes](where-the-time-goes.md) | each phase of a checkpoint and of a recovery on 50 machines, beside the limit |
 | [shares](shares.md) | which keys move when a worker goes, and what the others keep |
+| [short-checkpoints](short-checkpoints.md) | what the slowest checkpoints were doing: late flushes, needless moves, splits all at once, and large manifests |
 | [recovery-at-full-state](recovery-at-full-state.md) | what the seconds of a recovery consist of |
 | [pages](pages.md) | five ways to keep values beyond memory, and the aims that were missed |
 | [sorted-files](sorted-files.md) | packed blocks, tiered merges, ordered maps, and expiry |

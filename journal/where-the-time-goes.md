@@ -197,6 +197,9 @@ Brokers took 4.0 cores where they had taken 2.1, since they now code and relay. 
 1. **Every epoch waits for the slowest of 40 workers, once in each stage.** The machines were 70% idle, and the last worker's host withheld a whole core. Shares are equal ranges, so a slow machine can only keep all of its share or lose it.
 2. **Every move restarts all workers.** After the zone's loss, the first commit came 3.9 s after the generation had started. Shares of many small ranges would mend both: survivors could keep their state, and a slow machine could give up a part.
 3. **A manifest has 3.5 MB,** since it lists every patch of every page. Writing it is half of the decision.
+
+[What the slowest checkpoints were doing](short-checkpoints.md) goes on from here.
+
 ## A slow read starved the upload
 
 The simulator's test of backfills, in which a read takes half a second, failed when all of these changes met. A first upload has over 20 steps, and each waited for a whole read, so a checkpoint took 14 s.
