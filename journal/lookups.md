@@ -61,7 +61,7 @@ The three parts were built together, so only this is known of each by itself:
 | a rolling upgrade | No format or message changes | |
 | a bucket that is slow or away | A miss waits 20 s, and fails with `57P03`. It notes the table for warming. It writes nothing to disk | not tested |
 | a user with few rights, or one that is removed | Rights are asked on each run, and while `wait_for` waits | `doors/postgres.rs` |
-| a second job | Its tables take the general path, as does a name that its schema could hide. `wait_for` knows only the first job | not tested |
+| a second job | Its tables take the general path, as does a name that its schema could hide. `wait_for` knows only the first job | `operate/added_jobs.rs`, for the first part |
 | a crash | It keeps nothing that must last | |
 
 ## What is left

@@ -218,7 +218,7 @@ pub enum Refusal {
     NothingStaged,
     /// An added job cannot take the program.
     #[error("{0}. Nothing was changed")]
-    Added(#[from] crate::jobs::Refusal),
+    Added(crate::jobs::Refusal),
 }
 
 /// Makes the sender the coordinator, if it is of the current release and there is no [other](CurrentCoordinator), and

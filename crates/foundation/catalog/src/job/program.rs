@@ -127,7 +127,7 @@ impl JobCommand for Upgrade {
             return Err(Refusal::CheckedAnother);
         }
         if job_id != JobId::FIRST {
-            catalog.admit_program(job_id, &self.inputs.unwrap_or_default())?;
+            catalog.admit_program(job_id, &self.inputs.unwrap_or_default()).map_err(Refusal::Added)?;
         }
         let Catalog { jobs, log, plan, .. } = catalog;
         let job = &mut jobs[job_id].job;

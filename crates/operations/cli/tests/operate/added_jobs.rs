@@ -132,8 +132,11 @@ fn each_job_is_a_schema_with_epochs_of_its_own() {
     let mut site = shop();
     site.run("weir epoch keep --dir data early; weir epoch keep --dir data --name big early; sell 10");
     site.answers(BOTH, "100|20");
-    assert_eq!(site.ask("SET search_path = big, public; SELECT n FROM totals"), "20");
-    assert_eq!(site.ask("SELECT n FROM big.totals WHERE shop = 1"), "20");
+    for (path, table, n) in
+        [("public", "totals", "100"), ("public", "big.totals", "20"), ("big, public", "totals", "20")]
+    {
+        assert_eq!(site.ask(&format!("SET search_path = {path}; SELECT n FROM {table} WHERE shop = 1")), n);
+    }
     assert_eq!(site.ask("SELECT max(n) FROM big.totals_changes"), "20");
     assert_eq!(site.ask("SELECT DISTINCT topic FROM big.weir_view_sources"), "sales");
     let schemas = "SELECT table_schema FROM information_schema.tables WHERE table_name = 'totals' ORDER BY 1";
@@ -200,4 +203,20 @@ fn a_job_that_outgrows_its_budget_stops_and_goes_on_once_that_is_raised() {
     site.answers(BOTH, "100|20");
     site.run("weir job set --dir data notes --disk-mib 1000");
     site.answers("SELECT count(*) FROM notes.kept", "8001");
+}
+
+#[test]
+fn a_job_that_hangs_keeps_expired_records_only_up_to_its_budget() {
+    let mut site = shop();
+    site.run("weir job set --dir data big --disk-mib 5");
+    site.signal("STOP", "big");
+    site.run(
+        r#"weir set retention 5s --dir data --delete
+        head -c 15000000 /dev/urandom | base64 -w 1000 | sed 's/.*/1|{"shop": 2, "words": "&"}/' | send sales"#,
+    );
+    site.lists("*has stopped*");
+    site.run(r#"becomes 0 'kcat -b "$KAFKA" -C -t sales -eq | wc -l'"#);
+    site.run("weir job set --dir data big");
+    site.lists("*Nothing was skipped*--name big*");
+    site.answers(BOTH, "50|10");
 }

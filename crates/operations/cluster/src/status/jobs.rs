@@ -117,7 +117,10 @@ fn judge(job: &ListedJob, report: Option<&JobReport>, lag: Option<Duration>) -> 
             let problem = problem.map(|problem| format!(" It has not so far: {problem}")).unwrap_or_default();
             (JobState::Removing, format!("It is deleted once it has committed its last epoch.{problem}"))
         }
-        (_, Some(problem)) => (JobState::Failing, format!("It is not committing: {problem}")),
+        (_, Some(problem)) => {
+            let advice = if problem.contains("`weir ") { format!(", with `--name {name}`") } else { String::new() };
+            (JobState::Failing, format!("It is not committing: {problem}{advice}"))
+        }
         (_, None) => {
             let views = report.map_or(&[][..], |report| &report.stopped_views);
             let fails = views.iter().any(|view| matches!(view.cause, weir_engine::report::Stoppage::Failed(_)));

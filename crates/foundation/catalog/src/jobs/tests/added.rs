@@ -2,6 +2,7 @@
 
 use super::*;
 use crate::health::Quarantine;
+use crate::job::Refusal::Added;
 use crate::job::{CloseSinks, OpenSinks, Program, SinksToClose, Upgrade};
 use crate::ledger::KeepEpoch;
 use crate::log::{
@@ -38,7 +39,8 @@ fn reading(topic: &str, tolerated: &[Hazard]) -> DeclareInputs {
 
 fn add(fixture: &mut Fixture, name: &str, inputs: DeclareInputs) -> Result<JobId, crate::job::Refusal> {
     let operator = fixture.stores[0];
-    let id = fixture.execute(operator, DraftJob { name: name.into(), settings: JobSettings::default() })?;
+    let id =
+        fixture.execute(operator, DraftJob { name: name.into(), settings: JobSettings::default() }).map_err(Added)?;
     let program = Program { path: "/job".into(), digest: "0".into(), drops: [].into(), plan: None };
     let (added_topics, inputs) = (inputs.topics.keys().cloned().collect(), Some(inputs));
     let upgrade = Upgrade { program, fits: None, sinks: [].into(), added_topics, checked: None, course: None, inputs };
@@ -103,7 +105,7 @@ fn ruling(fixture: &Fixture, topic: &str, hazard: Hazard) -> Ruling {
 fn a_job_that_cannot_bear_a_topics_repeats_is_refused_and_no_producer_is() {
     let (mut fixture, operator) = cluster();
     let refusal = Refusal::Input(InputRefusal::Repeats("readings".into()));
-    assert_eq!(add(&mut fixture, "theft", reading("readings", &[])), Err(refusal.into()));
+    assert_eq!(add(&mut fixture, "theft", reading("readings", &[])), Err(Added(refusal)));
     assert!(ListJobs.answer(&fixture.catalog).is_empty());
 
     let id = add(&mut fixture, "theft", reading("readings", &[Hazard::Repeats])).unwrap();
@@ -213,5 +215,5 @@ fn processes_are_spread_over_zones_and_give_way_to_the_first_jobs_workers() {
     assert_eq!(ports(&fixture.catalog).len(), 12);
     fixture.execute(operator, ChangePlan(crate::plan::Change::Rescale(12))).unwrap();
     assert!(ports(&fixture.catalog).iter().all(|(_, port)| *port >= 4));
-    assert_eq!(add(&mut fixture, "d", DeclareInputs::default()), Err(Refusal::NoRoom.into()));
+    assert_eq!(add(&mut fixture, "d", DeclareInputs::default()), Err(Added(Refusal::NoRoom)));
 }
