@@ -56,7 +56,7 @@ The story `moves` strikes workers and coordinators at each step of a checkpoint,
 | compaction of state | A patch that has moved has another span, so it is read again |
 | a rescale or an upgrade of the job | After a rescale, pages that stay are kept. An upgrade starts new processes. A change of the plan ends the steps |
 | a rolling upgrade | Below version 3 shares are equal ranges, and pages are kept where those allow it |
-| a slow bucket or store | Pages that have not changed need no read. The others are waited for, as their records would |
+| a slow bucket or store | Pages that have not changed need no read. After 2 s the worker starts anyway, and reads the rest as records need them |
 | a second job, or few rights | Nothing is shared between jobs |
 | a crash at each step | A generation that ends early passes on what it was given. A new coordinator gives each worker its whole home |
 

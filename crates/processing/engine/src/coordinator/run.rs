@@ -19,6 +19,8 @@ use crate::report::{CheckpointReport, Counts, Delay, Part, Straggler, WorkerRepo
 
 /// A checkpoint that has taken this long is worth explaining.
 const SLOW: Duration = Duration::from_secs(1);
+/// With longer periods, a whole recovery fits into the lag that is promised.
+const SHORT_PERIOD: Duration = Duration::from_secs(2);
 
 /// One generation, as its coordinator sees it. The workers may take one checkpoint while it completes the one before.
 #[derive(Debug)]
@@ -267,6 +269,8 @@ impl Run {
         // However long a checkpoint takes, the next epoch gets time to read something. The first has waited for pages to
         // come back and so covers little, and the lag grows until a commit has covered more.
         let least = period / if self.epoch == self.first_epoch && !self.catching_up.is_empty() { 2 } else { 10 };
+        // What its sources had fetched ahead was old by its barrier, and producers send again what a lost broker held up.
+        let period = if self.epoch == self.first_epoch && period <= SHORT_PERIOD { period / 2 } else { period };
         let barrier_at = if *is_hurried { now } else { (*injected_at + period).max(now + least) };
         (self.epoch, self.step) = (self.epoch.next(), Step::Open { barrier_at });
     }

@@ -184,6 +184,11 @@ impl Budget {
         try_join_all(self.operators().iter().map(Pages::load_kept)).await.map(drop)
     }
 
+    /// Frees what is kept of pages that have not been asked for. They are then read whole.
+    pub fn drop_kept(&self) {
+        self.operators().iter().for_each(|pages| pages.drop_kept());
+    }
+
     /// What has been read in this epoch, to bring pages back.
     pub fn read_bytes(&self) -> u64 {
         self.cost.get().read_bytes

@@ -121,6 +121,9 @@ pub(crate) trait Paged {
         false
     }
 
+    /// Frees that.
+    fn drop_kept(&mut self, _page: PageId) {}
+
     /// Brings `page` back, taking the bytes of its blobs from the front of `read`. Says whether it could.
     fn load(&mut self, _page: PageId, _range: Addresses, _read: &mut &[Bytes]) -> bool {
         true

@@ -170,7 +170,13 @@ impl Pages {
         self.load_each(is_kept, async || Ok(())).await
     }
 
-    /// The same, but pages leave again as the budget demands.
+    pub(super) fn drop_kept(&self) {
+        for page in (0..self.count() as u32).map(PageId).filter(|&page| self.is_stored(page)) {
+            self.each_member(|member| member.drop_kept(page));
+        }
+    }
+
+    /// Like [`Pages::load_all`], but pages leave again as the budget demands.
     pub async fn load_in_turn(self: &Rc<Self>) -> Result<(), StateFailure> {
         self.load_each(|_| true, async || self.settle().await).await
     }

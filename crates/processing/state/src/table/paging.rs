@@ -145,6 +145,10 @@ impl<K: Key, V> Paged for Table<K, V> {
         self.kept(page).is_some()
     }
 
+    fn drop_kept(&mut self, page: PageId) {
+        self.sheets[page.index()].absent.iter_mut().for_each(|absent| absent.kept = None);
+    }
+
     fn load(&mut self, page: PageId, range: Addresses, read: &mut &[Bytes]) -> bool {
         self.try_load(page, range, read).map_err(|error| self.pages.budget.fail(&self.name, error)).is_ok()
     }

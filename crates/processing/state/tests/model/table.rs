@@ -322,6 +322,9 @@ impl Job {
                     .await
                     .unwrap_or_else(|error| panic!("a restore differs from the model: {error}"));
             }
+            if self.world.simulation.chance(0.2) {
+                owner.budget.drop_kept();
+            }
             let table = owner.table.borrow();
             let is_right = |(key, value): &(Name, u64)| {
                 self.model.get(key) == Some(value) && self.world.owner_of_cell(key, &self.cells) == number

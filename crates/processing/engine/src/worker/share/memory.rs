@@ -49,27 +49,24 @@ impl Share {
         }
         let is_large = budget.usage().absent_bytes >= LEAST_READ_AHEAD_BYTES;
         contain_panics(context, || context.call_as(&self.pager, || remains.hand_to(&self.dataflow.borrow().states)))?;
-        self.load(budget.load_kept()).await?;
+        let mut loading = pin!(async { if is_large { budget.load_all().await } else { budget.load_kept().await } });
+        // The budget keeps a failure of its own, which the first round reports.
+        let loading = poll_fn(|task| {
+            match contain_panics(context, || context.call_as(&self.pager, || loading.as_mut().poll(task))) {
+                Ok(step) => step.map(|_| Ok(())),
+                Err(failure) => Poll::Ready(Err(failure)),
+            }
+        });
+        context.environment.host.timeout(LONGEST_READ_AHEAD, loading).await.unwrap_or(Ok(()))?;
+        budget.drop_kept();
         if is_large {
             reached("restore-reads-ahead");
             budget.postpone_compaction();
-            let (kept_bytes, loading) = (budget.usage().memory_bytes, self.load(budget.load_all()));
-            context.environment.host.timeout(LONGEST_READ_AHEAD, loading).await.unwrap_or(Ok(()))?;
             let (memory_bytes, read_bytes) = (budget.usage().memory_bytes, budget.read_bytes());
             let took_ms = (self.now() - began).as_millis() as u64;
-            tracing::info!(memory_bytes, kept_bytes, read_bytes, took_ms, "the state is back in memory");
+            tracing::info!(memory_bytes, read_bytes, took_ms, "the state is back in memory");
         }
         Ok(())
-    }
-
-    /// The budget keeps a failure of its own, which the first round reports.
-    async fn load(&self, loading: impl Future<Output = Result<(), StateFailure>>) -> Result<(), Failure> {
-        let (context, mut loading) = (&self.context, pin!(loading));
-        poll_fn(|task| match contain_panics(context, || context.call_as(&self.pager, || loading.as_mut().poll(task))) {
-            Ok(step) => step.map(|_| Ok(())),
-            Err(failure) => Poll::Ready(Err(failure)),
-        })
-        .await
     }
 
     /// Whether a worker that took all of it over at once would keep the others waiting.

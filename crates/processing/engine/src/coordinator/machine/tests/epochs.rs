@@ -58,6 +58,16 @@ fn the_first_barrier_comes_when_all_have_caught_up_or_after_half_an_interval() {
 }
 
 #[test]
+fn at_a_short_interval_the_second_barrier_comes_after_half_of_it() {
+    let mut job = Harness::restoring(1);
+    job.coordinator.settings.interval = SECOND;
+    job.commit_first_epoch();
+    assert_eq!(job.after(SECOND / 2), ["inject 2 to 0"]);
+    job.commit();
+    assert_eq!(job.after(SECOND), ["inject 3 to 0"]);
+}
+
+#[test]
 fn full_memory_brings_the_barrier_forward_and_curtails_timers_once() {
     let mut job = Harness::running(2);
     assert_eq!(job.hear(0, Progress::Crowded(Epoch(2))), ["inject 2 to 0 1"]);
