@@ -18,6 +18,7 @@ While all workers are there, each has one range, as before. Nothing about owners
 Only the order to deploy says more, and that waits for cluster version 3. A rescale changes the homes, and so still moves most keys. Partitions are dealt as before, since a reader keeps nothing that is worth more than a round trip.
 
 **The cost.** While a worker is away, borrowers have an eighth more keys. Their files in the ledger span both of their ranges, so those epochs count as overlapping: a reader merges them by key, and a lookup may open a file of each borrower.
+Our one measurement of that is spoilt, since only the new build's SQL was not optimised: the ledger took 0.08 cores and not 0.056, and a lookup 79 ms and not 24.
 
 ## What a worker keeps
 
@@ -38,6 +39,27 @@ A worker that returns still has to read its share while all others wait, and it 
 
 Ten machines ran as processes on one computer, with five workers of 800,000 meters each, at 1 s. A machine was stopped for 7 s, so each borrower got a quarter of a share, as when a zone of 40 workers goes.
 The old and the new build ran at the same moment, and the computer's load was about 100 on 32 cores, so counts are better evidence than times.
+There were two pairs of runs, each with two losses and two returns. All bills were right. The last column adds a second barrier after half a period.
+
+| | old | kept pages and cells | and the early barrier |
+| --- | --- | --- | --- |
+| **a loss:** s from the generation's start until all have restored | 0.64 to 0.81 | 0.38, 0.41 | 0.31, 0.34 |
+| until the first commit | 0.98 to 1.25 | 0.95, 1.28 | 0.72, 0.90 |
+| until a commit with the usual lag | 3.0 to 3.1 | 2.9 | 2.2 |
+| worst lag that the coordinator saw, s | 2.6 to 3.0 | 2.6, 3.0 | 1.9, 2.7 |
+| worst lag that the client saw, s | 2.5 to 3.3 | 2.8, 3.6 | 2.4, 4.0 |
+| MB that a worker read | all: about 40 | 14 | 14 |
+| a worker's CPU in the first 3 s, s | 0.73 to 0.95 | 0.65 to 0.82 | 0.54 to 0.74 |
+| MB that the first checkpoint wrote | 3 to 20 | 6, 11 | 7, 10 |
+| **a return, or each of its steps:** s until all have restored | 0.46 to 0.55 | 0.14 to 0.21 | 0.11 to 0.17 |
+| until the first commit | 0.64 to 0.83 | 0.43 to 0.53 | 0.33 to 0.48 |
+| worst lag that the coordinator saw, s | 1.5 to 1.8 | 1.3 to 1.8 | 0.7 to 1.0 |
+| MB that the others read; the one that returns | all: about 33 | 1 to 2.5; 5 to 11 | 1 to 3; 5 to 11 |
+
+The old build does not log what it reads, so those two figures are worked out from a cell's size. Without steps, in an unpaired run, the worker that returned read 18 and 23 MB, and all had restored after 0.3 s. Memory stayed at about 213 MiB for a worker.
+
+**The client saw no gain through a loss.** Its producers were short of CPU, and were 2.5 s behind before the loss that gave 4.0 s. But the restore was also only a quarter of that lag here: 0.8 s go to the verdict, and up to 1 s of input was uncommitted before.
+Kept pages alone did not lower the worst lag either, since it peaked again at the second commit. About half of the 14 MB are the worker's own changed values, which a cache of their patches would spare.
 
 ## What failed
 
@@ -47,7 +69,7 @@ The old and the new build ran at the same moment, and the computer's load was ab
 
 ## Where it meets other features
 
-The story `moves` strikes workers and coordinators at each step of a checkpoint, and all other stories now run with kept state.
+The story `moves` strikes workers and coordinators at each step of a checkpoint, and all other stories now run with kept state. Views in SQL and event time have a test each in which keys are always borrowed.
 
 | it meets | what happens |
 | --- | --- |

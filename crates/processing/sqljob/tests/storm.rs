@@ -142,6 +142,17 @@ fn every_epoch_is_the_batch_answer_through_crashes_and_rescales() {
     assert!(reached["operator-gets-an-epoch-in-pieces"] > 0 && reached["view-holds-changes-back"] > 0);
 }
 
+/// These clusters have no plan, so no worker would otherwise own keys in two places.
+#[test]
+fn every_epoch_is_the_batch_answer_while_workers_borrow_keys() {
+    let story = async |simulation: Simulation| {
+        simulation.plant("a-worker-is-always-away");
+        let upgrades = if simulation.seed().is_multiple_of(2) { Upgrades::None } else { Upgrades::Staged };
+        storm(simulation, upgrades).await
+    };
+    assert!(check_seeds(300..306, story).reached.contains_key("workers-borrow-keys"));
+}
+
 #[test]
 fn every_epoch_is_the_batch_answer_through_upgrades_too() {
     check_seeds(100..108, async |simulation| storm(simulation, Upgrades::WithReserves).await);

@@ -195,6 +195,15 @@ fn results_equal_the_model_through_crashes_and_rescaling() {
 }
 
 #[test]
+fn results_equal_the_model_while_workers_borrow_keys() {
+    run_with(settings(), job, async |cluster| {
+        cluster.simulation().plant("a-worker-is-always-away");
+        check(cluster, 5).await;
+        assert!(["workers-borrow-keys", "sheet-is-kept"].iter().all(|it| cluster.simulation().times_reached(it) > 0));
+    });
+}
+
+#[test]
 fn results_equal_the_model_when_barriers_are_relayed() {
     let settings = Settings { workers: 11, most_direct_workers: Some(1), batch_records: 7, ..settings() };
     run_with(settings, job, async |cluster| check(cluster, 11).await);

@@ -5,6 +5,7 @@
 use std::collections::BTreeMap;
 
 use weir_catalog::sessions::SessionId;
+use weir_runtime::faults::planted;
 
 use super::roster::Member;
 use crate::owners::{CELLS_IN_A_HOME, Home, Owners};
@@ -40,6 +41,9 @@ impl Claims {
         for (worker, (Member { node, .. }, cells)) in members.iter().zip(cells).enumerate() {
             // A process and its successor may both be there for a moment.
             others.extend(homes.insert((&node.machine, node.index), Some(Home { worker, cells })).flatten().map(Some));
+        }
+        if planted("a-worker-is-always-away") {
+            others.push(None);
         }
         Owners::with_homes(&Vec::from_iter(homes.into_values().chain(others)))
     }
