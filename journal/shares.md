@@ -18,7 +18,7 @@ While all workers are there, each has one range, as before. Nothing about owners
 Only the order to deploy says more, and that waits for cluster version 3. A rescale changes the homes, and so still moves most keys. Partitions are dealt as before, since a reader keeps nothing that is worth more than a round trip.
 
 **The cost.** While a worker is away, borrowers have an eighth more keys. Their files in the ledger span both of their ranges, so those epochs count as overlapping: a reader merges them by key, and a lookup may open a file of each borrower.
-Our one measurement of that is spoilt, since only the new build's SQL was not optimised: the ledger took 0.08 cores and not 0.056, and a lookup 79 ms and not 24.
+We measured that only roughly, in one run on a busy computer. With a zone away the ledger took 0.16 cores, and 0.08 before, but the workers too took 1.7 times as much then. A lookup was no slower.
 
 ## What a worker keeps
 
