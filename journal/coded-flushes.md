@@ -72,7 +72,7 @@ The computer had four times as many busy threads as cores, and both runs fell be
 | a second job, or a user with few rights | a dictionary has only the keys of one partition, and no client ever gets it |
 | a crash, or a command given twice | a part that no command names is dropped with its hold |
 
-Two thirds of the whole system's seeds code flushes of any size. Their keys never come again, so only the log's own stories use a dictionary, with crashes, pauses, retention and compaction.
+Two thirds of the whole system's seeds code flushes of any size. In the story `meeting`, keys come again and readers check them, so dictionaries meet deleted topics, expiry, backups, restores and copies there. The log's own stories add compaction.
 
 ## What is left
 

@@ -15,6 +15,8 @@ fn seeds_in_which_features_meet_pass() {
         "job-is-added-again",
         "job-outgrows-its-budget",
         "stopped-job-resumes",
+        "log-codes-flush-with-dictionary",
+        "log-reads-dictionary",
         "name-outlasts-changes",
         "name-keeps-its-floor",
         "name-lacks-a-table",

@@ -72,6 +72,12 @@ pub async fn story_where_features_meet(simulation: Simulation) {
     }
 }
 
+/// A record's Kafka key. These are wide and come again, so the log codes them with its dictionaries, and keeps learning more.
+fn key_of(number: Number) -> Vec<u8> {
+    let device = (number % (3 + number / 64)) as u64;
+    ((device + 1).wrapping_mul(0x9e37_79b9_7f4a_7c15) >> 1).to_string().into_bytes()
+}
+
 /// What one client or operator has to itself.
 #[derive(Clone, Copy)]
 enum Actor<'a> {
@@ -275,7 +281,9 @@ impl World {
         let topic_id = producer.topic(topic).expect("the producer was made for it");
         for (key, number) in records {
             let value = format!("{key} {number}");
-            producer.send_to(topic_id, partition, 0, None, Some(value.as_bytes()), number as u64).await;
+            producer
+                .send_to(topic_id, partition, 0, Some(&key_of(number)), Some(value.as_bytes()), number as u64)
+                .await;
         }
         producer.flush().await.expect("the log has refused a sound record");
         let acknowledged = acknowledged.take();

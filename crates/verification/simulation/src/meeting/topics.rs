@@ -9,8 +9,8 @@ use weir_catalog::log::{
 use weir_kafka::{BatchReader, Consumer, Error, Position, TopicPartition};
 use weir_runtime::faults::reached;
 
-use super::World;
 use super::model::{Number, Partition, Topic};
+use super::{World, key_of};
 
 pub const TOPICS: [&str; 2] = ["north", "south"];
 const MOST_PARTITIONS: usize = 4;
@@ -67,7 +67,8 @@ impl World {
     }
 
     async fn write(&self, name: &'static str, partition: usize) {
-        let numbers = Vec::from_iter((0..self.simulation.number(1..=8)).map(|_| self.next_number()));
+        // A relay codes only the longest.
+        let numbers = Vec::from_iter((0..self.simulation.pick(&[1, 2, 3, 4, 6, 8, 8, 40])).map(|_| self.next_number()));
         for (number, offset) in self.send(name, partition as i32, numbers.into_iter().map(|it| (0, it))).await {
             self.topic(name, |topic| topic.partitions[partition].records.insert(offset, number));
         }
@@ -244,7 +245,9 @@ impl World {
                 for record in reader.records(batch, fetched.from_offset).expect("the log served a broken batch") {
                     let record = record.expect("the log served a broken record");
                     let number = record.value.and_then(|it| str::from_utf8(it).ok()?.strip_prefix("0 ")?.parse().ok());
-                    records.insert(record.offset, number.expect("the log served a record that nobody sent"));
+                    let number = number.expect("the log served a record that nobody sent");
+                    assert_eq!(record.key, Some(&key_of(number)[..]), "the log served a record with another key");
+                    records.insert(record.offset, number);
                 }
             }
             offset = fetched.next_offset;
