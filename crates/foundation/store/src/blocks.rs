@@ -13,6 +13,7 @@ use weir_catalog::extents::{BLOCK_BYTES, ExtentId, Span};
 /// The size of a block with its checksum.
 pub(crate) const STORED_BYTES: usize = 4096;
 const DATA_BYTES: usize = BLOCK_BYTES as usize;
+const CHECKSUM_BYTES: usize = STORED_BYTES - DATA_BYTES;
 
 /// The most blocks that one request or reply carries.
 pub(crate) const PIECE_BLOCKS: u64 = 256;
@@ -28,6 +29,22 @@ pub fn encode(extent: ExtentId, first: u64, count: u64, data: &mut impl Buf) -> 
         stored.put_u32_le(checksum(extent, number, &stored[start..]));
     }
     stored.freeze()
+}
+
+/// `stored` as it is sent to a store from cluster version 3 on: its last block lacks the zeros before the checksum.
+pub(crate) fn without_padding(stored: &Bytes) -> Vec<Bytes> {
+    let (last, checksum) = (stored.len() - STORED_BYTES, stored.len() - CHECKSUM_BYTES);
+    let used = stored[last..checksum].iter().rposition(|&byte| byte != 0).map_or(0, |place| place + 1);
+    vec![stored.slice(..last + used), stored.slice(checksum..)]
+}
+
+/// The reverse. Bytes that were cut on their way fail the checksum all the same.
+pub(crate) fn with_padding(sent: Bytes) -> Bytes {
+    let zeros = sent.len().next_multiple_of(STORED_BYTES) - sent.len();
+    match sent.split_last_chunk::<CHECKSUM_BYTES>().filter(|_| zeros > 0) {
+        Some((data, checksum)) => [data, &[0; STORED_BYTES][..zeros], checksum].concat().into(),
+        None => sent,
+    }
 }
 
 /// Whether `stored` is exactly these blocks of `extent`.
@@ -107,5 +124,19 @@ impl Buf for Parts<'_> {
             self.current = next;
         }
         self.current = &self.current[count..];
+    }
+}
+
+#[test]
+fn blocks_travel_without_their_padding_and_no_shorter_message_passes_for_them() {
+    for (length, filler) in [0, 1, 5, 4091, 4092, 4093, 8184].into_iter().flat_map(|it| [(it, 0), (it, 7)]) {
+        let (extent, count) = (ExtentId(3), length.max(1u64).div_ceil(BLOCK_BYTES));
+        let stored = encode(extent, 0, count, &mut &vec![filler; length as usize][..]);
+        let sent = Bytes::from(without_padding(&stored).concat());
+        assert!(sent.len() as u64 <= length + 4 * count);
+        assert_eq!(with_padding(sent.clone()), stored);
+        for end in (0..sent.len()).rev().take(9) {
+            assert!(!are_sound(extent, 0..count, &with_padding(sent.slice(..end))));
+        }
     }
 }

@@ -23,7 +23,7 @@ impl Service for StoreService {
 
 #[derive(Debug, Serialize, Deserialize)]
 pub(crate) enum Request {
-    /// The payload is the blocks.
+    /// The payload is the blocks, perhaps [without the padding](crate::blocks::without_padding) of the last.
     Append { append: Append, signature: u64 },
     /// At most [`PIECE_BLOCKS`] in all.
     Read(Vec<(CopyId, Range<u64>)>),

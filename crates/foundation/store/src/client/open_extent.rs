@@ -11,6 +11,7 @@ use tokio::sync::oneshot;
 use weir_catalog::extents::{BLOCK_BYTES, Span};
 use weir_health::timeouts::{PING, SUSPECT_STORE};
 use weir_runtime::faults::planted;
+use weir_runtime::version::ClusterVersion;
 use weir_runtime::{Moment, Task};
 
 use super::directory::Copies;
@@ -68,7 +69,9 @@ impl OpenExtent {
                 let append = Append { session, extent, copy, first_block: piece.start, sync };
                 Request::Append { append, signature: append.signature(store.meta.cluster()) }
             });
-            self.call_all(store, requests.collect(), stored, &laggard)
+            let is_short = piece.end == end && store.meta.version() >= ClusterVersion::THIRD;
+            let payload = if is_short { blocks::without_padding(&stored) } else { vec![stored] };
+            self.call_all(store, requests.collect(), payload, &laggard)
         });
         stream::iter(sends).buffered(if is_yielding { 1 } else { WINDOW }).try_collect::<()>().await?;
         self.blocks = end;
@@ -81,14 +84,14 @@ impl OpenExtent {
         &self,
         Store { host, meta, .. }: &Store,
         requests: Vec<Request>,
-        stored: Bytes,
+        payload: Vec<Bytes>,
         laggard: &LagReport,
     ) -> Result<(), Failure> {
         let mut waiting: Vec<_> = self.peers().collect();
-        let (began, count, stored) = (host.now(), waiting.len(), &stored);
+        let (began, count, payload) = (host.now(), waiting.len(), &payload);
         let limit = self.peers().map(|peer| peer.limit()).max().unwrap_or_default();
         let calls = self.peers().zip(requests).map(|(peer, request)| async move {
-            (peer, peer.call(request, vec![stored.clone()], self.chosen_at, limit).await)
+            (peer, peer.call(request, payload.clone(), self.chosen_at, limit).await)
         });
         let (mut replies, mut others_took) = (FuturesUnordered::from_iter(calls), Duration::ZERO);
         while !waiting.is_empty() {

@@ -17,7 +17,7 @@ impl Server {
         self.meta.vitals().carry(payload.len());
         let outcome = match request {
             Request::Append { append, signature } => {
-                self.append(append, signature, payload).await.map(|()| (Reply::Done, Vec::new()))
+                self.append(append, signature, blocks::with_padding(payload)).await.map(|()| (Reply::Done, Vec::new()))
             }
             Request::Read(ranges) => self.read(&ranges).await,
         };
