@@ -26,6 +26,7 @@ mod duties;
 mod fitness;
 mod grace;
 mod growth;
+mod home;
 mod losses;
 mod objects;
 mod offload;
@@ -57,6 +58,7 @@ pub use drain::{Load, LoadOf};
 pub use duties::{Duties, DutiesFrom, DutiesSince, Duty, News, NewsFor};
 pub use fitness::{Fitness, UnfitStores};
 pub use grace::ListLedgerObjects;
+pub use home::MergingNode;
 pub use losses::{LossOf, ObjectLoss, ReportObject};
 pub use objects::{
     AllocateObject, ClaimObjects, ClaimedObjects, DeadObjects, DeletableObjects, ForeignObjects, LastObject,

@@ -40,10 +40,11 @@ impl Layout {
 
 impl Extents {
     /// Up to a whole set of stores for a new extent, with the one nearest to the `writer` first unless others are better.
+    /// Likewise one is in the zone of its `reader`.
     pub(super) fn place(
         &self,
         sessions: &Sessions,
-        writer: Option<&Session>,
+        [writer, reader]: [Option<&Session>; 2],
         request: &AllocateExtent,
         seed: u64,
     ) -> Vec<StoreId> {
@@ -57,6 +58,8 @@ impl Extents {
         candidates.sort_by_cached_key(|id| (distance(*id), shuffle_key(*id, seed)));
         let mut chosen = Vec::new();
         while chosen.len() < self.layout.copies() {
+            let is_in = |zone: &str, id: StoreId| self.stores[id.index()].zone == zone;
+            let lacking = reader.filter(|it| !chosen.is_empty() && !chosen.iter().any(|&id| is_in(&it.zone, id)));
             // Each is worse than all after it, and better than a missing copy.
             let drawbacks = |id: StoreId| {
                 let shares_zone = chosen.iter().any(|other| self.share_zone(id, *other));
@@ -64,7 +67,8 @@ impl Extents {
                 let is_unsafe = !self.stays(id) && chosen.len() < self.layout.fewest_copies();
                 let (is_disliked, is_low) =
                     (request.dislike.contains(&id), self.stores[id.index()].input_room == Some(0));
-                (is_unsafe, !counts, !self.is_fit(id), !self.stays(id), is_disliked, shares_zone, is_low)
+                let is_remote = lacking.is_some_and(|reader| !is_in(&reader.zone, id));
+                (is_unsafe, !counts, !self.is_fit(id), !self.stays(id), is_disliked, shares_zone, is_low, is_remote)
             };
             let fitting =
                 candidates.iter().copied().filter(|id| chosen.iter().all(|other| self.fail_apart(*id, *other)));

@@ -1,6 +1,7 @@
 //! What writers ask.
 
 use serde::{Deserialize, Serialize};
+use weir_runtime::version::ClusterVersion;
 
 use super::{CopyId, CopyState, Extent, ExtentId, Location, Refusal, Span, StoreId};
 use crate::sessions::Role;
@@ -13,6 +14,9 @@ pub struct AllocateExtent {
     pub avoid: Vec<StoreId>,
     /// Stores that failed it a while ago. They get a copy only if the extent would otherwise be short.
     pub dislike: Vec<StoreId>,
+    /// Whether it is for files of the ledger, and so should have a copy [where those are merged](super::MergingNode).
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub is_for_ledger: bool,
 }
 
 /// Nothing can be written for now.
@@ -34,8 +38,10 @@ impl Command for AllocateExtent {
     type Reply = Result<Location, TooFewStores>;
 
     fn apply(self, catalog: &mut Catalog, context: &Context) -> Self::Reply {
+        let has_reader = self.is_for_ledger && catalog.plan.version >= ClusterVersion::THIRD;
+        let ends = [catalog.sessions.get(context.session), has_reader.then(|| catalog.merging_node()).flatten()];
+        let stores = catalog.extents.place(&catalog.sessions, ends, &self, context.index);
         let Catalog { extents, sessions, plan, .. } = catalog;
-        let stores = extents.place(sessions, sessions.get(context.session), &self, context.index);
         if let Some((needed, found)) = extents.shortage(&stores, &plan.wanted) {
             let full = extents.stores.iter().filter(|store| store.is_full).count();
             return Err(TooFewStores { needed, found, full });

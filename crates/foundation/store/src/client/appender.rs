@@ -87,7 +87,8 @@ impl Appender {
         Appender { is_yielding: true, ..self }
     }
 
-    /// Has its objects named as [the ledger's](weir_catalog::extents::NameObject::is_for_ledger).
+    /// Has its objects named as [the ledger's](weir_catalog::extents::NameObject::is_for_ledger), and its
+    /// extents [placed](AllocateExtent::is_for_ledger) so.
     pub fn for_ledger(self) -> Appender {
         Appender { is_for_ledger: true, ..self }
     }
@@ -235,7 +236,8 @@ impl Appender {
 
     async fn try_allocate(&self, avoid: Vec<StoreId>) -> Result<OpenExtent, TooFewStores> {
         let (chosen_at, dislike) = (self.store.host.now(), self.store.directory.stores_where(Peer::is_disliked));
-        let (hold, copies) = allocate_in_background(self.store.clone(), AllocateExtent { avoid, dislike }).await?;
+        let command = AllocateExtent { avoid, dislike, is_for_ledger: self.is_for_ledger };
+        let (hold, copies) = allocate_in_background(self.store.clone(), command).await?;
         let is_old = Rc::new(Cell::new(false));
         let _aging = self.age(self.lifetime(&copies), is_old.clone());
         Ok(OpenExtent { hold, copies, chosen_at, blocks: 0, _aging, is_old })

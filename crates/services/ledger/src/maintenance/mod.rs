@@ -188,11 +188,9 @@ impl Maintainer {
                 .set_object_reader(readback::other_nodes(self.host.clone(), self.meta.of_job(JobId::FIRST)))
                 .await;
         }
-        let new = || match self
-            .store
-            .appender(AppenderOptions { roll_age: shared_for.unwrap_or(EXTENTS.roll_age), ..EXTENTS })
-        {
-            appender if uses_bucket => Rc::new(appender.bucket_first(Haste::Background).for_ledger()),
+        let options = AppenderOptions { roll_age: shared_for.unwrap_or(EXTENTS.roll_age), ..EXTENTS };
+        let new = || match self.store.appender(options).for_ledger() {
+            appender if uses_bucket => Rc::new(appender.bucket_first(Haste::Background)),
             appender => Rc::new(appender.yielding()),
         };
         let Some(age) = shared_for else { return new() };

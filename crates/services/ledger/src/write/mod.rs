@@ -52,7 +52,8 @@ type Chains = BTreeMap<String, ChainEnds>;
 impl Ledger {
     /// The ledger of the cluster that `meta` belongs to.
     pub fn new(host: Host, meta: Meta, store: Store) -> Self {
-        Self { host, meta, extents: Rc::new(Extents::new(store.appender(EXTENTS))), store, chains: Rc::default() }
+        let extents = Rc::new(Extents::new(store.appender(EXTENTS).for_ledger()));
+        Self { host, meta, extents, store, chains: Rc::default() }
     }
 
     /// Has its files go to [the bucket first](weir_store::Appender::bucket_first).

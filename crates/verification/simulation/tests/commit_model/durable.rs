@@ -88,7 +88,7 @@ impl Default for Durable {
         let mut durable = Durable { catalog: Arc::new(catalog), has_gone_back: false };
         durable.execute(JoinAsStore::new(Layout { machines: 1, zones: 1 })).unwrap();
         durable.execute(StoreReady { is_full: false });
-        assert_eq!(durable.execute(AllocateExtent { avoid: Vec::new(), dislike: Vec::new() }).unwrap().extent, EXTENT);
+        assert_eq!(durable.execute(AllocateExtent::default()).unwrap().extent, EXTENT);
         durable.execute(ConfirmSpan(Span { extent: EXTENT, offset: 0, length: 1000 })).unwrap();
         durable.execute(Declare(table())).unwrap();
         durable.execute(ClaimJob(Default::default())).unwrap();

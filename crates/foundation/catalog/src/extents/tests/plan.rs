@@ -249,7 +249,7 @@ fn an_empty_extent_of_an_idle_writer_does_not_hold_up_a_drain() {
     let mut fixture = Fixture::new(4, 4);
     fixture.drain(3).unwrap();
     let writer = fixture.register(0, 0, Role::Worker, 0);
-    fixture.execute(writer, AllocateExtent { avoid: vec![StoreId(2)], dislike: Vec::new() }).unwrap();
+    fixture.execute(writer, AllocateExtent { avoid: vec![StoreId(2)], ..Default::default() }).unwrap();
     assert_eq!(fixture.copies_on(3), 1);
     assert!(fixture.execute(fixture.stores[2], ClaimRepairs { seed: 0 }).is_empty());
     assert_eq!((fixture.copies_on(3), fixture.missing_copies()), (0, 0));

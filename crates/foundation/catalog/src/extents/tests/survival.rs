@@ -160,9 +160,31 @@ fn with_two_zones_an_extent_is_whole_only_in_both() {
     let in_first_zone = |holders: Vec<usize>| (holders.len(), holders.iter().filter(|it| *it % 2 == 0).count());
     assert_eq!((in_first_zone(fixture.holders(span)), fixture.missing_copies()), ((3, 1), 0));
 
-    let request = AllocateExtent { dislike: [0, 2, 4].map(StoreId).into(), avoid: Vec::new() };
+    let request = AllocateExtent { dislike: [0, 2, 4].map(StoreId).into(), ..Default::default() };
     let extent = fixture.execute(writer, request).unwrap().extent;
     assert_eq!(in_first_zone(fixture.holders(Span { extent, ..span })), (3, 1));
+}
+
+#[test]
+fn the_ledgers_extents_have_a_copy_where_they_are_merged_unless_that_store_is_worse_and_the_turn_goes_round() {
+    let mut fixture = Fixture::new(5, 5);
+    fixture.catalog.plan.version = weir_runtime::version::ClusterVersion::THIRD;
+    let nodes = Vec::from_iter((0..5).map(|machine| fixture.register(machine, machine, Role::Ledger, 0)));
+    let mut homes = BTreeSet::new();
+    for hour in 0..40 {
+        fixture.catalog.pass_time_to(hour * 3_600_000);
+        let home = nodes.iter().position(|&node| MergingNode.answer(&fixture.catalog) == Some(node)).unwrap();
+        homes.insert(home);
+        for (writer, is_disliked) in (0..5).flat_map(|writer| [(writer, false), (writer, writer != home)]) {
+            let dislike = Vec::from_iter(is_disliked.then_some(StoreId(home as u32)));
+            let request = AllocateExtent { is_for_ledger: true, dislike, avoid: Vec::new() };
+            let extent = fixture.execute(nodes[writer], request).unwrap().extent;
+            let holders = fixture.holders(Span { extent, offset: 0, length: 0 });
+            assert!(holders.len() == 3 && holders.contains(&writer), "{holders:?}");
+            assert_eq!(holders.contains(&home), !is_disliked, "{holders:?}");
+        }
+    }
+    assert_eq!(homes.len(), 5);
 }
 
 #[test]
