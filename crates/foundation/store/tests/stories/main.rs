@@ -3,6 +3,7 @@
 mod absent_zones;
 mod balance;
 mod basics;
+mod cache;
 mod chaos;
 mod connections;
 mod damage;

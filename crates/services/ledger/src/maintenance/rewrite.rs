@@ -18,7 +18,7 @@ use super::policy::Work;
 use crate::column::Batch;
 use crate::error::ReadError;
 use crate::file::{FileSink, Listed, stored_columns};
-use crate::read::{Input, Piece, Role, Selection, Slices, Snapshot, Stream, objects_of, plan_piece, record_columns};
+use crate::read::{Input, Piece, Role, Selection, Slices, Snapshot, Stream, plan_piece, record_columns};
 use crate::write::EXTENTS;
 
 /// A run with more files than this lists them in indexes, to keep the catalog small.
@@ -55,9 +55,6 @@ impl Maintainer {
         let is_gone = floor.is_some_and(|floor| inputs.iter().all(|run| floor.is_above(&table.schema, run)));
         let is_wanted = |file: &File| !is_gone && !floor.is_some_and(|floor| floor.is_above_file(&table.schema, file));
         let files = snapshot.files(&table.schema, &inputs, is_wanted).await?;
-        // A merge reads all writers' files a little at a time, which would take many requests for each of their objects.
-        let of_writers = inputs.iter().zip(&files).filter(|(run, _)| !run.id.merged).flat_map(|(_, files)| files);
-        snapshot.store().prefetch(objects_of(of_writers)).await;
         let stream = Stream::from(Vec::from_iter(files.into_iter().flatten().map(|listed| Input { listed, role })));
         // What stays for long must not keep an extent of files that are about to go.
         let appender = self.appender(&work.claim.table, (!work.is_for_floor).then(|| extent_age(table))).await;

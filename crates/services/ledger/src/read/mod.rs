@@ -21,4 +21,3 @@ pub use reader::Reader;
 pub use relation::Relation;
 pub use snapshot::{EpochFilter, Scan, Snapshot};
 pub(crate) use view::{TableView, View, record_columns};
-pub(crate) use warming::objects_of;

@@ -87,6 +87,6 @@ impl Snapshot {
 }
 
 /// One span for each object that it takes to read `files`.
-pub(crate) fn objects_of<'a>(files: impl IntoIterator<Item = &'a Listed>) -> Vec<Span> {
-    Span::cover_by_extent(files.into_iter().flat_map(Listed::chain).filter(|span| span.extent.is_object()))
+fn objects_of(files: &[Listed]) -> Vec<Span> {
+    Span::cover_by_extent(files.iter().flat_map(Listed::chain).filter(|span| span.extent.is_object()))
 }

@@ -7,7 +7,7 @@ mod chunks;
 mod upkeep;
 
 use std::cell::{Cell, OnceCell, RefCell};
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 use std::rc::Rc;
 
@@ -29,6 +29,8 @@ const PARALLEL_PREFETCHES: usize = 8;
 const PARALLEL_FILES: usize = 16;
 /// With more chunks than this waiting for the disk, new ones are not kept.
 const MOST_UNWRITTEN: usize = 512;
+/// A smaller cache would drop what was read ahead before it is needed.
+const LEAST_BUDGET_TO_READ_AHEAD: u64 = 256 << 20;
 /// One prefetch takes at most one part in this many of the cache.
 const PARTS_OF_THE_CACHE: u64 = 4;
 
@@ -47,6 +49,8 @@ struct Cache {
     chunks: RefCell<Chunks>,
     /// The chunks that are on their way from the bucket to the disk.
     coming: RefCell<BTreeMap<Chunk, Fetch>>,
+    /// Each of those that has arrived has a clone.
+    unwritten: Rc<()>,
     /// How many bytes it may have, as of the last look at the disk.
     budget: Cell<u64>,
 }
@@ -64,13 +68,14 @@ impl Store {
     ///
     /// It takes at most a quarter of that, and nothing while less than a quarter is free.
     pub fn with_cache(self, capacity: u64) -> Store {
-        let (prefix, chunks, coming, budget) = Default::default();
-        let cache = Rc::new(Cache { host: self.host.clone(), store: self.clone(), prefix, chunks, coming, budget });
+        let (prefix, chunks, coming, unwritten, budget) = Default::default();
+        let cache =
+            Rc::new(Cache { host: self.host.clone(), store: self.clone(), prefix, chunks, coming, unwritten, budget });
         let upkeep = Rc::new(self.host.spawn(cache.clone().keep_up(capacity)));
         Store { caching: Some(Caching { cache, usage: Use::Lasting, _upkeep: upkeep }), ..self }
     }
 
-    /// A client for work that reads its bytes once. What only such work has needed soon leaves the cache.
+    /// A client for work that reads its bytes once, and in order. What only such work has needed soon leaves the cache.
     pub fn reading_once(&self) -> Store {
         Store { caching: self.caching.clone().map(|it| Caching { usage: Use::Passing, ..it }), ..self.clone() }
     }
@@ -149,15 +154,33 @@ impl Caching {
         let missing: Vec<_> = missing.filter_map(async |chunk| chunk).collect().await;
 
         let from_bucket = async |chunks: &[Chunk]| {
-            for (&chunk, fetch) in chunks.iter().zip(cache.fetch(chunks, self.usage)) {
+            let fetches = chunks.iter().zip(cache.fetch(chunks, self.usage));
+            for (&chunk, fetch) in fetches.filter(|(chunk, _)| wanted.contains_key(chunk)) {
                 let cut = |all: Bytes| ranges(chunk).map(|range| part_of(&all, range)).collect();
                 if take(chunk, fetch.await.map(cut)).is_none() {
                     wanted[&chunk].iter().for_each(|(place, _)| outputs.borrow_mut()[*place] = None);
                 }
             }
         };
-        stream::iter(requests_for(&missing)).for_each_concurrent(PARALLEL_REQUESTS, from_bucket).await;
+        let asked = self.with_neighbours(&missing);
+        let requests = requests_for(&asked).filter(|chunks| chunks.iter().any(|it| missing.binary_search(it).is_ok()));
+        stream::iter(requests).for_each_concurrent(PARALLEL_REQUESTS, from_bucket).await;
         outputs.take().into_iter().map(|output| output.map(Bytes::from)).collect()
+    }
+
+    /// Merges read many objects a little at a time, and one table after another. So they get all that a request can
+    /// bring, before and after what is `missing`. The chunks stay in order.
+    fn with_neighbours(&self, missing: &[Chunk]) -> Vec<Chunk> {
+        let is_worth_it = self.usage == Use::Passing && self.cache.budget.get() >= LEAST_BUDGET_TO_READ_AHEAD;
+        let (kept, coming) = (self.cache.chunks.borrow(), self.cache.coming.borrow());
+        // One that is on its way has brought its neighbours. Those that are still lacking lie beyond the object's end.
+        let new = missing.iter().filter(|chunk| is_worth_it && !coming.contains_key(chunk));
+        let neighbours = new.flat_map(|&chunk| {
+            let first = chunk.number - chunk.number % CHUNKS_PER_REQUEST as u64;
+            (first..).take(CHUNKS_PER_REQUEST).map(move |number| Chunk { number, ..chunk })
+        });
+        let all = neighbours.filter(|chunk| !kept.contains(*chunk)).chain(missing.iter().copied());
+        Vec::from_iter(BTreeSet::from_iter(all))
     }
 }
 
@@ -199,7 +222,9 @@ impl Cache {
     }
 
     async fn keep(self: Rc<Self>, chunk: Chunk, usage: Use, fetch: Fetch) {
-        let stored = fetch.await.filter(|stored| !stored.is_empty() && self.coming.borrow().len() <= MOST_UNWRITTEN);
+        let stored =
+            fetch.await.filter(|stored| !stored.is_empty() && Rc::strong_count(&self.unwritten) <= MOST_UNWRITTEN);
+        let _waiting = self.unwritten.clone();
         if let Some((stored, name)) = stored.zip(self.name_of(chunk))
             && !self.chunks.borrow().contains(chunk)
             && self.make_room(stored.len() as u64).await
