@@ -25,8 +25,8 @@ mod server;
 mod simulated;
 
 pub use bucket::{
-    Bucket, Haste, ObjectError, Objects, Reader as ObjectReader, Reservation, flag_name, folder_of, id_in_name,
-    object_name,
+    Bucket, Haste, ObjectError, Objects, Reader as ObjectReader, Reservation, SWEEP_REST_PER_PAGE, flag_name,
+    folder_of, id_in_name, object_name,
 };
 pub use client::{
     Appender, AppenderOptions, Carried, Carrier, Hold, PROBE, ReadError, Rider, Store, Tally, Written, piggyback,

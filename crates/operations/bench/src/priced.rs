@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use serde::Serialize;
 use weir_cluster::{LedgerFiles, Settings};
+use weir_store::SWEEP_REST_PER_PAGE;
 
 use crate::Options;
 use crate::price::KEPT_DAYS;
@@ -55,7 +56,7 @@ pub(crate) struct BucketFigures {
 pub(crate) struct LedgerObjects {
     /// With the state that shares an object with rows.
     written_bytes_per_reading: f64,
-    /// For as long as their changes are kept, and for the day after their last use.
+    /// For as long as their changes are kept, for the day after their last use, and until a sweep comes.
     kept_days: f64,
     /// By the sweeps, which list them all. These are priced beside the run's own.
     pub lists_per_second: f64,
@@ -69,13 +70,15 @@ impl LedgerObjects {
         let puts = |role| requests.of(role).filter(|(kind, _)| *kind == "PUT").map(|(_, count)| count).sum::<f64>();
         let objects = puts("ledger") + if has_rows { puts("worker") } else { 0.0 };
         let bytes = requests.merged_bytes + if has_rows { requests.workers_bytes } else { 0 };
-        let kept = Settings::default().kept_changes + GRACE;
-        // A sweep lists 1,000 objects a request. It comes every six checkpoints, and rests a second for each request.
-        let pages = objects * kept.div_duration_f64(scale.time) / 1000.0;
+        let needed = Settings::default().kept_changes + GRACE;
+        // A sweep lists 1,000 objects a request. It comes every six checkpoints, or after its rest.
+        let pages = objects * needed.div_duration_f64(scale.time) / 1000.0;
+        let period = (6 * options.interval).max(SWEEP_REST_PER_PAGE.mul_f64(pages));
+        let kept = needed + period / 2;
         LedgerObjects {
             written_bytes_per_reading: scale.per_reading(bytes),
             kept_days: rounded(kept.as_secs_f64() / 86_400.0),
-            lists_per_second: rounded((pages / (6 * options.interval).as_secs_f64()).min(1.0)),
+            lists_per_second: rounded(pages / period.as_secs_f64()),
         }
     }
 

@@ -30,6 +30,7 @@ pub use self::offload::Reservation;
 use self::retry::{Straggler, Troubles};
 use self::standing::Standing;
 pub use self::standing::{Haste, Reader};
+pub use self::sweep::SWEEP_REST_PER_PAGE;
 use crate::{Store, Written, blocks};
 
 /// The most reads that one process has under way.

@@ -17,26 +17,28 @@ use weir_runtime::faults::crash_point;
 
 use super::{Bucket, PAGE};
 
-/// However large the bucket is, listing it costs about a request a second at most.
-const REST_PER_PAGE: Duration = Duration::from_secs(1);
+/// A sweep rests so long for each full page that it has listed. After a day nearly all are the ledger's objects that wait
+/// out their grace, and at about this pace, listing them costs as much as keeping them until the next sweep does.
+pub const SWEEP_REST_PER_PAGE: Duration = Duration::from_secs(10);
+const LEAST_REST: Duration = Duration::from_secs(1);
 /// How often an object that has vanished is looked for. Each failure is the bucket's problem for somewhat longer.
 const SEARCH_PAUSE: Duration = Duration::from_secs(5);
 
 /// What a sweep has seen.
 pub struct Swept {
-    pages: u32,
+    full_pages: u32,
     kept: BTreeSet<ExtentId>,
 }
 
 impl Bucket {
-    /// Sweeps about every `period`.
+    /// Sweeps about every `period`, or less often if the bucket has many objects.
     pub async fn keep_sweeping(self, period: Duration) -> Infallible {
         let (mut seen, mut vanished) = (BTreeSet::new(), BTreeSet::new());
         loop {
-            let Swept { pages, kept } = self.sweep().await;
+            let Swept { full_pages, kept } = self.sweep().await;
             vanished.extend(seen.difference(&kept));
             seen = kept;
-            let next_sweep = self.host.now() + period.max(REST_PER_PAGE * pages);
+            let next_sweep = self.host.now() + period.max(LEAST_REST).max(SWEEP_REST_PER_PAGE * full_pages);
             while self.is_any_lost(&mut vanished).await && self.host.now() + SEARCH_PAUSE < next_sweep {
                 self.host.sleep(SEARCH_PAUSE).await;
             }
@@ -46,7 +48,7 @@ impl Bucket {
 
     /// Deletes every object that is dead by now, but for those that a former incarnation may need.
     pub async fn sweep(&self) -> Swept {
-        let (mut after, mut swept) = (None, Swept { pages: 1, kept: BTreeSet::new() });
+        let (mut after, mut swept) = (None, Swept { full_pages: 0, kept: BTreeSet::new() });
         loop {
             let mut names = self.insist("list", 0, || self.objects.list(&self.folder, after.as_deref(), PAGE)).await;
             let listed: Vec<_> = names.iter().filter_map(|name| self.object_called(name)).collect();
@@ -65,7 +67,7 @@ impl Bucket {
             if names.len() < PAGE {
                 return swept;
             }
-            (after, swept.pages) = (names.pop(), swept.pages + 1);
+            (after, swept.full_pages) = (names.pop(), swept.full_pages + 1);
         }
     }
 
