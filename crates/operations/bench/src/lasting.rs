@@ -1,5 +1,7 @@
 //! What the price leaves out, because no short run fills it: the job's history, and the ledger's tables that only grow.
 
+use std::time::Duration;
+
 use anyhow::{Context, Result};
 use serde::Serialize;
 use weir_clients::{Ledger, Target, block_on};
@@ -13,6 +15,7 @@ use crate::requests::Requests;
 const READINGS_A_DAY: f64 = 8640.0;
 const READINGS_AN_INTERVAL: f64 = 90.0;
 const YEAR_DAYS: f64 = 365.0;
+const DICTIONARY_LIFE: Duration = Duration::from_hours(24);
 
 /// The sizes that these costs are worked out from.
 #[derive(Default)]
@@ -35,6 +38,26 @@ pub(crate) struct BesideThePrice {
     history_of_35_days: Option<HistoryCost>,
     /// For keeping their rows for a year, in the bucket or with every copy on a disk.
     year_of_ledger: Option<f64>,
+    dictionaries: DictionaryCost,
+}
+
+/// For keeping the log's dictionaries of keys on the disks, and for sending them there.
+#[derive(Debug, PartialEq, Serialize)]
+struct DictionaryCost {
+    /// The price takes them to serve only for as long as the run lasts.
+    in_the_price: f64,
+    /// If what the warm-up has stored serves for a day, as it would. Keys that came later count in full.
+    over_a_day: f64,
+}
+
+impl DictionaryCost {
+    fn of([all, early]: [f64; 2], copies: f64, run: Duration) -> DictionaryCost {
+        let dollars = |bytes: f64| {
+            rounded(rent(bytes * copies * DISK_GB_MONTH, KEPT_DAYS) + traffic_dollars(bytes * (copies - 1.0)))
+        };
+        let unused_share = 1.0 - run.div_duration_f64(DICTIONARY_LIFE).min(1.0);
+        DictionaryCost { in_the_price: dollars(all), over_a_day: dollars(all - early.min(all) * unused_share) }
+    }
 }
 
 #[derive(Serialize)]
@@ -46,8 +69,16 @@ struct HistoryCost {
 }
 
 impl BesideThePrice {
-    /// `crossing_reads` are the bytes for each reading that workers read from other zones.
-    pub fn of(options: &Options, sizes: &Sizes, scale: &Scale, requests: &Requests, crossing_reads: f64) -> Self {
+    /// `crossing_reads` are the bytes for each reading that workers read from other zones. For `key_bytes`, see
+    /// [`crate::settling::Settling::key_bytes`].
+    pub fn of(
+        options: &Options,
+        sizes: &Sizes,
+        scale: &Scale,
+        requests: &Requests,
+        crossing_reads: f64,
+        key_bytes: [f64; 2],
+    ) -> Self {
         let history = sizes.imported.as_ref().map(|Imported { meters, disk_bytes, bucket_bytes }| {
             let readings = *meters as f64 * f64::from(options.history_days) * READINGS_A_DAY;
             let monthly = (*disk_bytes as f64 * DISK_GB_MONTH + *bucket_bytes as f64 * BUCKET_GB_MONTH) / readings;
@@ -58,7 +89,11 @@ impl BesideThePrice {
         let is_in_bucket = options.is_priced() && options.ledger_files != LedgerFiles::Stores;
         let gb_month = if is_in_bucket { BUCKET_GB_MONTH } else { options.copies() * DISK_GB_MONTH };
         let year = |bytes: f64| rounded(rent(bytes * gb_month, YEAR_DAYS));
-        BesideThePrice { history_of_35_days: history, year_of_ledger: sizes.ledger_bytes_per_reading.map(year) }
+        BesideThePrice {
+            history_of_35_days: history,
+            year_of_ledger: sizes.ledger_bytes_per_reading.map(year),
+            dictionaries: DictionaryCost::of(key_bytes, options.copies(), options.traffic.duration()),
+        }
     }
 }
 
@@ -70,4 +105,11 @@ pub(crate) fn measure_ledger(target: &Target, options: &Options, readings: u64) 
     let &[rows, intervals, rejects] = answer.first().context("the ledger does not tell its size")?;
     let readings_a_row = if options.traffic.quarter_hourly { 1.0 } else { READINGS_AN_INTERVAL };
     Ok((rows > 0.0).then(|| intervals / rows / readings_a_row + rejects / readings as f64))
+}
+
+#[test]
+fn only_the_keys_of_the_warm_up_are_spread_over_a_day() {
+    let cost = |bytes| DictionaryCost::of(bytes, 3.0, Duration::from_hours(6));
+    assert_eq!(cost([1.0, 1.0]), DictionaryCost { in_the_price: 0.32, over_a_day: 0.08 });
+    assert_eq!(cost([1.0, 0.0]), DictionaryCost { in_the_price: 0.32, over_a_day: 0.32 });
 }

@@ -215,7 +215,14 @@ impl Report {
             keeping: really_kept,
             with_a_bucket: (!options.is_priced()).then(|| keeping(kept.one_copy, BUCKET_GB_MONTH)),
             bucket: options.is_priced().then(|| BucketFigures::of(&scale, &requests, kept.in_bucket, ledger)),
-            beside_the_price: BesideThePrice::of(options, sizes, &scale, &requests, crossing_reads),
+            beside_the_price: BesideThePrice::of(
+                options,
+                sizes,
+                &scale,
+                &requests,
+                crossing_reads,
+                settling.key_bytes(first),
+            ),
             priced_run: options.is_priced().then_some(validity),
             total,
         })

@@ -59,13 +59,18 @@ impl Settling {
 
     /// The measured readings are small thanks to the keys that were stored in the warm-up, so they bear their share of those.
     fn charge_keys(&self, first: &Sample, last: &mut Sample, readings: u64) {
-        let stored = first.log.dictionary_bytes.saturating_sub(self.set_up.dictionary_bytes) as f64;
-        let records = (self.recoded.log.recoded_offsets - self.set_up.recoded_offsets) as f64;
-        let (bytes, total) =
-            (stored * share_of(readings as f64, records), last.sent.entry(Purpose::LogWrites).or_default());
+        let [_, early] = self.key_bytes(first);
+        let (bytes, total) = (early * readings as f64, last.sent.entry(Purpose::LogWrites).or_default());
         total.bytes += COPIES * bytes;
         total.between_zones += (COPIES - 1.0) * bytes;
         last.usage.entry(Role::Store).or_default().disk_written_bytes += (COPIES * bytes) as u64;
+    }
+
+    /// One copy of the dictionaries, for each record of the run: all of them, and what was stored by the `first` sample.
+    pub fn key_bytes(&self, first: &Sample) -> [f64; 2] {
+        let records = (self.recoded.log.recoded_offsets - self.set_up.recoded_offsets) as f64;
+        let stored = |sample: &Sample| sample.log.dictionary_bytes.saturating_sub(self.set_up.dictionary_bytes) as f64;
+        [&self.recoded, first].map(|sample| share_of(stored(sample), records))
     }
 
     /// What the brokers sent the stores to recode one record: in all, and between zones.
