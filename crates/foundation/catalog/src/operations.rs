@@ -376,7 +376,6 @@ queries! {
 
     // Extents.
     extents::Locate = 3,
-    extents::MergingNode = 1040 since 3,
     extents::Census = 4,
     extents::UnfitStores = 5,
     extents::ListCopies = 6,

@@ -58,7 +58,6 @@ pub use drain::{Load, LoadOf};
 pub use duties::{Duties, DutiesFrom, DutiesSince, Duty, News, NewsFor};
 pub use fitness::{Fitness, UnfitStores};
 pub use grace::ListLedgerObjects;
-pub use home::MergingNode;
 pub use losses::{LossOf, ObjectLoss, ReportObject};
 pub use objects::{
     AllocateObject, ClaimObjects, ClaimedObjects, DeadObjects, DeletableObjects, ForeignObjects, LastObject,

@@ -14,7 +14,7 @@ pub struct AllocateExtent {
     pub avoid: Vec<StoreId>,
     /// Stores that failed it a while ago. They get a copy only if the extent would otherwise be short.
     pub dislike: Vec<StoreId>,
-    /// Whether it is for files of the ledger, and so should have a copy [where those are merged](super::MergingNode).
+    /// Whether it is for files of the ledger, and so should have a copy in the zone where those are merged.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub is_for_ledger: bool,
 }

@@ -95,20 +95,6 @@ fn any_spans_come_back_right_from_a_cache_of_any_size() {
 }
 
 #[test]
-fn the_tables_of_one_object_take_one_request_in_any_order() {
-    check_seeds(0..4, async |simulation| {
-        let chance = simulation.clone();
-        with_cache(&simulation, (1 << 30, pattern(1, 1_500_000)), async move |store, object, bucket| {
-            for start in (0..20).map(|_| chance.number(0..=object.length - 100)) {
-                store.reading_once().read(object.slice(start..start + 100)).await.unwrap();
-            }
-            assert_eq!(bucket.gets.get(), 1);
-        })
-        .await;
-    });
-}
-
-#[test]
 fn reading_an_object_once_in_small_steps_takes_a_request_for_each_4_mib_and_reading_it_again_none() {
     check_seeds(0..2, async |simulation| {
         with_cache(&simulation, (1 << 30, pattern(1, 10_000_000)), async |store, object, bucket| {

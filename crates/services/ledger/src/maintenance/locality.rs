@@ -1,11 +1,10 @@
-//! Leaving a merge to the node for which its files are cheapest.
+//! Leaving a large merge to a node in the zone whose stores have most of its files.
 //!
-//! On the stores, that is one in the zone that has most of them, which as a rule is that of the [`MergingNode`]. Any other
-//! reads about half of them from other zones. A worker's object has rows of all tables, so one node should merge those.
+//! The catalog gives one zone at a time a copy of all new ones. Any other node reads about half of them from other zones.
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use weir_catalog::extents::{ExtentId, Locate, MergingNode};
+use weir_catalog::extents::{ExtentId, Locate};
 use weir_meta::Meta;
 
 use super::policy::Work;
@@ -15,14 +14,10 @@ const FEWEST_ROWS: u64 = 256 * 1024;
 /// A zone is as good as the best if it has at most one part in this many of the rows less.
 const PARTS_OF_THE_ROWS: u64 = 16;
 
-/// Whether another node has the workers' objects that `work` reads, or another zone has clearly more of its files.
+/// Whether another zone than this node's has clearly more of the files that `work` reads.
 ///
 /// An index stands for the files that it lists, which as a rule lie in the same extent.
 pub(super) async fn is_nearer_to_others(meta: &Meta, work: &Work) -> bool {
-    let mut of_workers = work.inputs.iter().filter(|run| !run.id.merged).flat_map(|run| &run.files);
-    if of_workers.any(|file| file.span.extent.is_object()) {
-        return meta.query(MergingNode).await.is_some_and(|node| node != meta.session());
-    }
     let mut rows = BTreeMap::<ExtentId, u64>::new();
     let files = work.inputs.iter().flat_map(|run| &run.files).filter(|file| !file.span.extent.is_object());
     files.for_each(|file| *rows.entry(file.span.extent).or_default() += file.rows);

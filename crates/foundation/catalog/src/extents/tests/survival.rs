@@ -173,7 +173,7 @@ fn the_ledgers_extents_have_a_copy_where_they_are_merged_unless_that_store_is_wo
     let mut homes = BTreeSet::new();
     for hour in 0..40 {
         fixture.catalog.pass_time_to(hour * 3_600_000);
-        let home = nodes.iter().position(|&node| MergingNode.answer(&fixture.catalog) == Some(node)).unwrap();
+        let home = nodes.iter().position(|&node| fixture.catalog.merging_node().unwrap().id == node).unwrap();
         homes.insert(home);
         for (writer, is_disliked) in (0..5).flat_map(|writer| [(writer, false), (writer, writer != home)]) {
             let dislike = Vec::from_iter(is_disliked.then_some(StoreId(home as u32)));

@@ -7,7 +7,7 @@ mod chunks;
 mod upkeep;
 
 use std::cell::{Cell, OnceCell, RefCell};
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::ops::Range;
 use std::rc::Rc;
 
@@ -154,33 +154,26 @@ impl Caching {
         let missing: Vec<_> = missing.filter_map(async |chunk| chunk).collect().await;
 
         let from_bucket = async |chunks: &[Chunk]| {
-            let fetches = chunks.iter().zip(cache.fetch(chunks, self.usage));
-            for (&chunk, fetch) in fetches.filter(|(chunk, _)| wanted.contains_key(chunk)) {
+            for (&chunk, fetch) in chunks.iter().zip(cache.fetch(&self.with_read_ahead(chunks), self.usage)) {
                 let cut = |all: Bytes| ranges(chunk).map(|range| part_of(&all, range)).collect();
                 if take(chunk, fetch.await.map(cut)).is_none() {
                     wanted[&chunk].iter().for_each(|(place, _)| outputs.borrow_mut()[*place] = None);
                 }
             }
         };
-        let asked = self.with_neighbours(&missing);
-        let requests = requests_for(&asked).filter(|chunks| chunks.iter().any(|it| missing.binary_search(it).is_ok()));
-        stream::iter(requests).for_each_concurrent(PARALLEL_REQUESTS, from_bucket).await;
+        stream::iter(requests_for(&missing)).for_each_concurrent(PARALLEL_REQUESTS, from_bucket).await;
         outputs.take().into_iter().map(|output| output.map(Bytes::from)).collect()
     }
 
-    /// Merges read many objects a little at a time, and one table after another. So they get all that a request can
-    /// bring, before and after what is `missing`. The chunks stay in order.
-    fn with_neighbours(&self, missing: &[Chunk]) -> Vec<Chunk> {
+    /// A merge reads many objects from start to end, each a little at a time. So it gets the rest of a request too.
+    fn with_read_ahead(&self, chunks: &[Chunk]) -> Vec<Chunk> {
         let is_worth_it = self.usage == Use::Passing && self.cache.budget.get() >= LEAST_BUDGET_TO_READ_AHEAD;
-        let (kept, coming) = (self.cache.chunks.borrow(), self.cache.coming.borrow());
-        // One that is on its way has brought its neighbours. Those that are still lacking lie beyond the object's end.
-        let new = missing.iter().filter(|chunk| is_worth_it && !coming.contains_key(chunk));
-        let neighbours = new.flat_map(|&chunk| {
-            let first = chunk.number - chunk.number % CHUNKS_PER_REQUEST as u64;
-            (first..).take(CHUNKS_PER_REQUEST).map(move |number| Chunk { number, ..chunk })
-        });
-        let all = neighbours.filter(|chunk| !kept.contains(*chunk)).chain(missing.iter().copied());
-        Vec::from_iter(BTreeSet::from_iter(all))
+        let (last, kept) = (chunks[chunks.len() - 1], self.cache.chunks.borrow());
+        // Otherwise each read of a chunk that is on its way would ask for one more.
+        let is_worth_it = is_worth_it && !self.cache.coming.borrow().contains_key(&last);
+        let ahead = (last.number + 1..).map(|number| Chunk { number, ..last });
+        let ahead = ahead.take_while(|chunk| is_worth_it && !kept.contains(*chunk));
+        chunks.iter().copied().chain(ahead).take(CHUNKS_PER_REQUEST).collect()
     }
 }
 
