@@ -212,6 +212,7 @@ These twenty explain the most, in this order:
 | [cost-of-servers](cost-of-servers.md) | the same for brokers, stores and voters |
 | [cost-of-coding](cost-of-coding.md) | why relays and coded flushes took half as much CPU again, and what won it back |
 | [figures-before-0.1.0](figures-before-0.1.0.md) | earlier builds beside Flink, on 45 machines, and with 1,000 workers |
+| [small-change](small-change.md) | padding, reading ahead, slower sweeps and the merges' zone; what the dictionaries really cost |
 | [bytes-in-their-zone](bytes-in-their-zone.md) | a broker in the producer's zone that relays columns, and leaders that follow their readers |
 | [metrics-of-clients](metrics-of-clients.md) | a page in the supervisor's memory, a process 1 that only stands by, and more names in a certificate |
 | [proxy-in-front](proxy-in-front.md) | advertised addresses, and a health check that follows the verdict |

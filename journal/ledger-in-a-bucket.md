@@ -62,7 +62,7 @@ With the bucket's server paused, warm look-ups took 5 ms, and a cold one failed 
 ## Merges without a bucket
 
 A node leaves a merge of over 256,000 rows to the zone whose stores have most of its files, for two of its looks for work. With 1.5 million meters and 1 s checkpoints, merges sent 23.0 bytes a reading between zones, where a build without this sent 26.2 at the same moment. That is one pair, and the builds differed in other ways too.
-Giving one zone a copy of every file would make all reads local, but would put a third of the ledger and all merges there. It was not built.
+Giving one zone a copy of every file would make all reads local, but would put a third of the ledger and all merges there. [The zones now take turns at that](small-change.md).
 
 ## Wrong guesses
 
