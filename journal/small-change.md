@@ -39,6 +39,16 @@ Moving dictionaries to the bucket would lower the benchmark's figure by $0.14 an
 They went from 45.7 to 57.6 bytes a reading with 4 million meters. With a million they did not: 54.8 in a build like 0.3.0, and 50.9 in the newer one.
 Our guess is the compaction of pages. State now shares its extents with rows, so each looks sparse, and compaction begins only at 48 MiB of such bytes. That was not shown.
 
+## Other traffic
+
+These pairs are from before the changes above. They have a million meters for 80 s, 10 s checkpoints and no bucket (seed 5311). At this size the log's flushes are small, and most are recoded.
+
+| dollars for a billion | a build like 0.3.0 | with relays and coded flushes |
+| --- | --- | --- |
+| `skew` | 3.22 | 2.52 |
+| `backfill` | 3.94 | 3.26 |
+| `--quarter-hourly` | 4.03 | 3.62 |
+
 ## Where features meet
 
 | it meets | what happens |
