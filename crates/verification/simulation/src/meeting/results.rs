@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use weir_catalog::job::{DeleteSavepoint, Epoch, JobRelease, ListSavepoints};
 use weir_catalog::ledger::{DropEpoch, Head, KeepEpoch, KeepTables, ListNamedEpochs, Refusal};
 use weir_engine::stored::{self, Lookup};
-use weir_ledger::{EpochFilter, ReadError, Reader, Snapshot};
+use weir_ledger::{EpochFilter, ReadError, Reader, Scan, Snapshot, Value};
 use weir_meta::Meta;
 use weir_runtime::faults::reached;
 
@@ -196,6 +196,16 @@ impl World {
         });
         let (rows, what) = (rows.await?, format!("the table of {choice:?}"));
         assert_eq!(BTreeSet::from_iter(rows.iter().map(|row| row.0)).len(), rows.len(), "{what} has a key twice");
+        reader.keep_for_lookups(1 << 20);
+        let keys = Some(Vec::from_iter((0..KEYS as i64).map(Value::Integer)));
+        if let Some(found) = snapshot.look_up(&Scan { keys, ..Scan::of(TOTALS) }).await? {
+            let found = found.to_rows();
+            let is_found = |&(key, (count, sum)): &(i64, _)| {
+                found.iter().any(|it| it[..3] == [key, count, sum].map(Value::Integer))
+            };
+            assert!(found.len() == rows.len() && rows.iter().all(is_found), "a look-up in {what} gives {found:?}");
+            reached("keys-are-looked-up");
+        }
         let totals = rows.into_iter().collect();
         self.sightings.borrow_mut().push(Sighting { what, epoch: snapshot.epoch().0, key: None, totals });
         let owed = if let Choice::Named(name) = choice {
