@@ -57,6 +57,9 @@ With 5,000 meters for 30 s, all 20 were on time and had the same count, every bi
 
 The simulator runs a machine's added jobs in one process. A task that was detached kept the session of a moved coordinator alive, so its successor never registered. That process now ends whenever the plan takes one of its parts away.
 
+A review found two more. A job that was added again wrote its whole output again into its namesake's topic, so a topic now remembers its writer.
+And an added job stopped a topic's compaction outside its budget, even once it had stopped. Such a topic now counts whole, and a stopped job is left out.
+
 ## Where it meets other features
 
 | it meets | what happens | shown by |

@@ -22,7 +22,8 @@ const STOPPING_MS: u64 = 60_000;
 pub struct JobUsage {
     /// Its state, its savepoints, its tables, and the topics that it writes. Files in a bucket do not count.
     pub own_bytes: u64,
-    /// The records that are past their retention, and stay because it has yet to read some of them.
+    /// The records that are past their retention, and stay because it has yet to read some of them, and the
+    /// topics that are not compacted because it reads them.
     pub held_bytes: u64,
 }
 
@@ -64,7 +65,9 @@ impl Catalog {
             true => format!("its budget of {} MiB", budget >> 20),
             false => format!("the {} MiB that the disks had left for input", room >> 20),
         };
-        let cause = format!("it kept {own} MiB of its own, and {held} MiB of expired records, which is over {limit}");
+        let cause = format!(
+            "it kept {own} MiB of its own, and {held} MiB of records from expiry or compaction, which is over {limit}"
+        );
         self.wind_down(job_id, Phase::Stopping { since_ms: context.running_ms, cause }, context);
     }
 

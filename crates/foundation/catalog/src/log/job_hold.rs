@@ -53,30 +53,38 @@ impl Log {
         }
     }
 
-    /// Lets retention go on as if the added job were not there.
+    /// Lets retention and compaction go on as if the added job were not there.
     pub(crate) fn lift_hold(&mut self, job_id: JobId) {
         self.end_promise(job_id);
         self.groups.remove(&job_id.hold());
+        self.lifted.insert(job_id);
     }
 
     /// Holds all that is left of an added job's topics, until the job has said how far it has got.
     pub(crate) fn hold_inputs_anew(&mut self, job_id: JobId) {
+        self.lifted.remove(&job_id);
         self.promise_to_job(job_id, self.layout.rules.inputs_of(job_id).map(|(name, _)| name.clone()).collect());
     }
 
     pub(crate) fn forget_reader(&mut self, job_id: JobId) {
         self.lift_hold(job_id);
+        self.lifted.remove(&job_id);
         self.change_rules(|rules| rules.replace_inputs(job_id, BTreeMap::new()));
     }
 
     /// The jobs that read `topic`, are about to, or may yet go back to a program that does.
-    pub(super) fn jobs_fed_by(&self, topic: &str) -> impl Iterator<Item = JobId> {
+    fn jobs_fed_by(&self, topic: &str) -> impl Iterator<Item = JobId> {
         let is_held = |topic: &Topic| topic.ids().take(1).any(|first| self.groups.has_offset(JOB_HOLD, first));
         let feeds_first = self.layout.rules.is_input(topic)
             || self.promised_topics.contains(topic)
             || self.layout.topics.get(topic).is_some_and(is_held);
         // An added job's rules are set with its promise, and outlast its program until the next has a checkpoint.
         feeds_first.then_some(JobId::FIRST).into_iter().chain(self.layout.rules.added_readers(topic))
+    }
+
+    /// Those of them that have not stopped.
+    pub(super) fn jobs_needing(&self, topic: &str) -> impl Iterator<Item = JobId> {
+        self.jobs_fed_by(topic).filter(|id| !self.lifted.contains(id))
     }
 
     pub(super) fn feeds_job(&self, topic: &str) -> bool {
@@ -100,12 +108,18 @@ impl Log {
     }
 
     /// About how many bytes the log keeps past their retention for an added job, in its topics and in all others.
+    ///
+    /// A topic that would be compacted but for added jobs counts whole.
     pub(crate) fn expired_bytes_held_by(&self, job_id: JobId) -> u64 {
         let offsets = BTreeMap::from_iter(self.groups.offsets_of(&job_id.hold()));
         let promised = self.promised_to_added.get(&job_id);
         let (mut own_bytes, mut shared) = (0, Vec::new());
         for (name, _) in self.layout.rules.inputs_of(job_id) {
             let Some(topic) = self.layout.topics.get(name) else { continue };
+            if topic.config.compacts() && !self.jobs_fed_by(name).any(|id| id == JobId::FIRST) {
+                own_bytes += self.bytes_of(name);
+                continue;
+            }
             let is_promised = promised.is_some_and(|topics| topics.contains(name));
             for (number, id) in topic.ids().enumerate() {
                 let partition = &self.partitions[id.0 as usize];

@@ -8,6 +8,7 @@ use weir_runtime::{Address, version::ClusterVersion};
 
 use super::{Bounds, Log, LogLimits, Rules, TopicConfig, Write};
 use super::{deleted_topics::Forerunners, index::Partition};
+use crate::jobs::JobId;
 use crate::plan::Blueprint;
 use crate::sessions::{ClusterId, Session, SessionId, Sessions};
 use crate::{Catalog, Event, Query};
@@ -97,6 +98,9 @@ pub struct Topic {
     /// Whether its records are a job's output. No producer can then add any.
     #[serde(default)]
     pub is_output: bool,
+    /// If so, the job whose they are, even once that is gone.
+    #[serde(default, skip_serializing_if = "JobId::is_first")]
+    pub(super) writer: JobId,
     #[serde(default)]
     pub(super) epochs: super::coverage::Epochs,
     #[serde(default)]

@@ -121,6 +121,9 @@ pub struct Log {
     /// The same for each added job.
     #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
     promised_to_added: BTreeMap<JobId, BTreeSet<String>>,
+    /// The added jobs that keep no record from going, though their topics stay theirs.
+    #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
+    lifted: BTreeSet<JobId>,
     history: retention::History,
     spreading: spread::Spreading,
     /// How long the cluster has run. Things expire by this, so that a wall clock that leaps ahead deletes nothing.

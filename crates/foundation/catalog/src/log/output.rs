@@ -54,6 +54,11 @@ pub enum OutputRefusal {
     Extent(#[from] extents::Refusal),
     #[error("another job writes the topic `{0}`, or reads it from producers; choose another name")]
     Taken(String),
+    #[error(
+        "the topic `{0}` has the output of another job, which this one would repeat or contradict; delete it, or choose \
+         another name"
+    )]
+    Inherited(String),
 }
 
 /// See [`CanOutput`].
@@ -130,7 +135,12 @@ impl CanOutput {
             None => log.check_new_topic(name, partitions).map_err(|it| OutputRefusal::Topic(name.clone(), it)),
             Some(topic) => {
                 let is_unused = topic.ids().all(|id| log.partitions[id.0 as usize].end_of_records() == 0);
-                if topic.is_output || is_unused { Ok(()) } else { Err(OutputRefusal::Foreign(name.clone())) }
+                match topic.is_output {
+                    _ if is_unused => Ok(()),
+                    true if topic.writer == job_id => Ok(()),
+                    true => Err(OutputRefusal::Inherited(name.clone())),
+                    false => Err(OutputRefusal::Foreign(name.clone())),
+                }
             }
         })
     }
@@ -153,7 +163,8 @@ impl JobCommand for FenceOutput {
                 return Err(OutputRefusal::Topic(name.clone(), refusal));
             }
             let topic = catalog.log.layout.topics.get_mut(name).expect("it exists by now");
-            if !std::mem::replace(&mut topic.is_output, true) {
+            if (topic.is_output, topic.writer) != (true, job_id) {
+                (topic.is_output, topic.writer) = (true, job_id);
                 catalog.log.layout_changed();
             }
         }

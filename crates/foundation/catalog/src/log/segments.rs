@@ -214,8 +214,9 @@ impl Log {
     }
 
     /// A job counts every record, and may go back to a savepoint to do so again.
-    pub(super) fn may_compact(&self, topic: &str) -> bool {
-        self.layout.topics.get(topic).is_some_and(|topic| topic.config.compacts()) && !self.feeds_job(topic)
+    pub(crate) fn may_compact(&self, topic: &str) -> bool {
+        self.layout.topics.get(topic).is_some_and(|topic| topic.config.compacts())
+            && self.jobs_needing(topic).next().is_none()
     }
 }
 

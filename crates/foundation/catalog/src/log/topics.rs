@@ -279,14 +279,14 @@ impl Catalog {
         topic: &str,
         starts: impl IntoIterator<Item = (PartitionId, i64)>,
     ) -> Result<(), TopicRefusal> {
-        let (held, feeds_job) = (self.held_offsets(), self.log.feeds_job(topic));
+        let held = self.held_offsets();
         // Nothing says how far the job has read if its hold was lifted.
-        let holds = Vec::from_iter(self.log.jobs_fed_by(topic).map(JobId::hold));
+        let holds = Vec::from_iter(self.log.jobs_needing(topic).map(JobId::hold));
         let may_go =
             |(id, start)| held.allow(id, start) && holds.iter().all(|hold| self.log.groups.has_offset(hold, id));
         match starts.into_iter().all(may_go) {
             true => Ok(()),
-            false if feeds_job => Err(TopicRefusal::JobNeedsIt),
+            false if !holds.is_empty() => Err(TopicRefusal::JobNeedsIt),
             false if held.is_all_held => Err(TopicRefusal::AwaitsJob),
             false => Err(TopicRefusal::Held),
         }

@@ -187,6 +187,9 @@ fn an_added_job_is_changed_backed_up_and_restored() {
     site.answers(BOTH, "150|30");
     site.run(&format!("becomes '*30*' '{}'; becomes two '{}'", last("counts"), last("out")));
     assert!(site.run("weir savepoint list --dir data --name big").contains("before"));
+
+    site.run(&format!("weir job remove --dir data copy --delete; cp {} echo", echo.display()));
+    site.refuses("job add copy --job echo", "has the output of another job");
 }
 
 #[test]
@@ -219,4 +222,16 @@ fn a_job_that_hangs_keeps_expired_records_only_up_to_its_budget() {
     site.run("weir job set --dir data big");
     site.lists("*Nothing was skipped*--name big*");
     site.answers(BOTH, "50|10");
+}
+
+#[test]
+fn a_transaction_that_began_before_a_jobs_first_epoch_still_lists_tables() {
+    let mut site = shop();
+    let script = r#"list() {
+            psql "$LEDGER" -Atq -c 'BEGIN ISOLATION LEVEL REPEATABLE READ' -c 'SELECT 1 FROM totals WHERE false' \
+                -c '\! until [ -e added ]; do sleep 0.2; done' -c 'SELECT count(*) > 0 FROM information_schema.tables' 2>&1
+        }
+        (add late big.sql > /dev/null; sleep 1; touch added) &
+        for try in {1..60}; do list & sleep 0.05; done | sort -u; wait"#;
+    assert_eq!(site.run(script), "t");
 }

@@ -241,7 +241,8 @@ impl Snapshot {
     }
 
     fn has_kept(&self, table: &str) -> bool {
-        self.is_newest() || self.view.readable.first_from(table, self.epoch) == self.epoch
+        // An added job may have had no epoch yet at the moment that is read.
+        self.is_newest() || self.epoch == Epoch(0) || self.view.readable.first_from(table, self.epoch) == self.epoch
     }
 
     /// How many rows a scan gives in all slices, as far as the metadata tells. If the ends are equal, the count is exact.

@@ -150,6 +150,35 @@ fn a_removed_job_first_commits_what_it_has_decided_and_its_namesake_inherits_not
     assert!(namesake > id && fixture.catalog.jobs[namesake].job.latest.is_none());
     let gaps = crate::incarnations::ListGaps.answer_in(namesake, &fixture.catalog).epochs;
     assert!(gaps[0].has_misled(decided.1.epoch.next()), "a follower of the former job would not be told");
+    for job in [namesake, JobId::FIRST] {
+        let answer = CanOutput([("alerts".into(), 1)].into()).answer_in(job, &fixture.catalog);
+        assert_eq!(answer, Err(OutputRefusal::Inherited("alerts".into())));
+    }
+}
+
+#[test]
+fn a_topic_that_a_job_keeps_from_compaction_counts_against_it_and_is_freed_when_it_stops() {
+    let (mut fixture, operator) = cluster();
+    let config = crate::log::TopicConfig([("cleanup.policy".into(), "compact".into())].into());
+    fixture.execute(operator, CreateTopic { name: "alerts".into(), partitions: 1, config, is_trial: false }).unwrap();
+    let writer = add(&mut fixture, "writer", DeclareInputs::default()).unwrap();
+    let (session, transaction) = decide_output(&mut fixture, writer);
+    execute(&mut fixture, session, writer, CommitOutput(transaction.epoch, [transaction].into())).unwrap();
+
+    let id = add(&mut fixture, "theft", reading("alerts", &[])).unwrap();
+    fixture.change(Change::Tick);
+    assert_eq!(fixture.catalog.jobs[id].added.usage.held_bytes, 10);
+    let deletion = crate::log::DeleteRecords { partition: PartitionId(1), before: 1 };
+    assert_eq!(fixture.execute(operator, deletion), Err(TopicRefusal::JobNeedsIt));
+    assert!(!fixture.catalog.log.may_compact("alerts"));
+
+    fixture.catalog.plan.jobs.get_mut(&id).unwrap().settings.disk_bytes = 9;
+    fixture.change(Change::Tick);
+    assert!(!fixture.catalog.is_active(id) && fixture.catalog.log.may_compact("alerts"));
+    assert_ne!(fixture.execute(operator, deletion), Err(TopicRefusal::JobNeedsIt));
+
+    execute(&mut fixture, operator, id, ChangeJob(JobSettings::default())).unwrap();
+    assert!(!fixture.catalog.log.may_compact("alerts"));
 }
 
 #[test]
