@@ -204,3 +204,8 @@ Brokers took 4.0 cores where they had taken 2.1, since they now code and relay. 
 
 The simulator's test of backfills, in which a read takes half a second, failed when all of these changes met. A first upload has over 20 steps, and each waited for a whole read, so a checkpoint took 14 s.
 While it uploads, a worker now pauses after a slice of 100 ms or more, for a tenth of that time and at most 50 ms. We did not find which change had tipped the test over.
+
+## The third table
+
+The question for this run: with [kept state and borrowed keys](shares.md) and [shorter checkpoints](short-checkpoints.md), what is the lag for ten minutes of uneven keys from 1,000 producers, without a fault, through a destroyed machine, and with a zone that stays away?
+One computer could not say, since its producers and workers were short of CPU. Is every bill right?
