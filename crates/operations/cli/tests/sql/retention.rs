@@ -80,6 +80,12 @@ fn old_intervals_expire_but_for_names_and_open_cursors_and_no_further_after_a_re
     for condition in [format!("start >= {gone}"), format!("start < {gone}"), format!("meter = 5 AND start = {gone}")] {
         client.fails(&format!("SELECT * FROM intervals WHERE {condition}"), "72000");
     }
+    for bound in ["extract(epoch FROM to_timestamp(?))", "date_part('epoch', to_timestamp(?))", "? - 0.5"] {
+        let count =
+            |first: &str| format!("SELECT count(*) FROM intervals WHERE start >= {}", bound.replace('?', first));
+        client.fails(&count(&gone.to_string()), "72000");
+        assert_eq!(client.row(&count(&left.to_string())), "900");
+    }
     for (first, state) in [(gone, "72000"), (left, "")] {
         let sql = "SELECT start FROM intervals WHERE meter = 5 AND start >= $1";
         assert_eq!(client.query_with(sql, 20, &first.to_string()).error.unwrap_or_default().0, state);
@@ -145,6 +151,19 @@ fn a_views_rows_expire_by_any_kind_of_time_and_a_new_view_of_its_name_has_no_flo
         assert!(said.contains("2 of the 5 rows"), "{said}");
         assert_eq!(client.row(&format!("SELECT count(*), count({column}) FROM {view}")), "3|2", "{view}");
         client.fails(&format!("SELECT * FROM {view} WHERE {column} > '2001-01-01'"), "72000");
+        let count = |bounds: &str| format!("SELECT count(*) FROM {view} WHERE {column} {bounds}");
+        for bounds in [
+            ">= now() - interval '9 days'",
+            ">= current_date - interval '9 days'",
+            "< now() - interval '9 days'",
+            "= timestamptz '2001-01-01'",
+            "BETWEEN timestamptz '2001-01-01' AND timestamptz '2001-02-01'",
+        ] {
+            client.fails(&count(bounds), "72000");
+        }
+        for (bounds, rows) in [(">= now() - interval '1 day'", "1"), ("<= now() + interval '1 day'", "2")] {
+            assert_eq!(client.row(&count(bounds)), rows, "{view} {bounds}");
+        }
     }
 
     write_job("days", "WHERE id > 0");

@@ -3,6 +3,7 @@
 //! A snapshot stays in the node. A query borrows it: it asks for plans and for bytes, and decodes them in its backend.
 
 mod added_jobs;
+mod below_floor;
 pub(crate) mod columns;
 mod conditions;
 mod epochs;

@@ -15,6 +15,7 @@ use datafusion::physical_plan::ExecutionPlan;
 use siphasher::sip::SipHasher13;
 use weir_catalog::incarnations::EpochGap;
 use weir_catalog::jobs::Schema;
+use weir_catalog::ledger::Bounds;
 use weir_ledger::{Epoch, EpochFilter, Relation, Scan};
 
 use super::added_jobs::AddedTables;
@@ -23,7 +24,7 @@ use super::log::Topic;
 use super::resolved::Resolved;
 use super::rows::Rows;
 use super::shown::Shown;
-use super::{Contents, Errand, Fetched, Lender, Loan, columns, expiry, filters};
+use super::{Contents, Errand, Fetched, Lender, Loan, below_floor, columns, expiry, filters};
 use crate::error::{SqlError, SqlState};
 use crate::variables::EXPIRED_CHANGES;
 
@@ -198,8 +199,17 @@ impl Table {
         let condition = conjunction(conditions.iter().cloned()).unwrap_or_else(|| lit(true));
         let epochs = self.around_gaps(self.epochs(&condition, session), &condition, session);
         let keys = relation.lookup_column.and_then(|column| filters::keys(&condition, &relation.columns[column]));
-        let ranges = filters::ranges(&condition, relation);
+        let mut ranges = filters::ranges(&condition, relation);
+        ranges.extend(self.range_below_floor(&condition, session));
         Scan { projection: projection.cloned(), epochs, keys, ranges, ..Scan::of(&relation.name) }
+    }
+
+    /// A range for the ledger to refuse, if `condition` names a time below the floor in another type than the column's.
+    fn range_below_floor(&self, condition: &Expr, session: &dyn Session) -> Option<(usize, Bounds<i64>)> {
+        let floor = self.contents.floors.get(&self.relation.name)?;
+        let (position, lowest) = (floor.column.position, floor.lowest());
+        let column = self.schema.field_with_name(&self.relation.columns.get(position)?.name).ok()?;
+        below_floor::is_named(condition, column, lowest, session).then(|| (position, Bounds::only(lowest - 1)))
     }
 
     /// Refuses a reader that goes on from an epoch of a predecessor, whose rows nothing deletes.
