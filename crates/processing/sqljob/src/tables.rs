@@ -55,7 +55,7 @@ impl Tables {
 }
 
 /// The newest epoch. `None` if `table` has a floor there, and so lacks some of its view's rows.
-pub(crate) async fn snapshot_of(Environment { host, meta, store, .. }: &Environment, table: &str) -> Option<Snapshot> {
+async fn snapshot_of(Environment { host, meta, store, .. }: &Environment, table: &str) -> Option<Snapshot> {
     let snapshot = Reader::new(host.clone(), meta.clone(), store.clone()).snapshot().await;
     let is_whole = snapshot.floors().all(|(name, _)| name != table);
     is_whole.then_some(snapshot)

@@ -208,7 +208,7 @@ pub enum Refusal {
     #[error("{0} is given up, since the voters came back with old disks while it was being taken")]
     PartlyLost(Epoch),
     /// The job's program has changed since an upgrade in SQL was planned.
-    #[error("another upgrade took effect while this one was being planned. Nothing was changed. Try again")]
+    #[error("another upgrade or a floor took effect while this one was being planned. Nothing was changed. Try again")]
     PlannedForAnother,
     /// There is no upgrade to cancel.
     #[error(

@@ -34,7 +34,7 @@ pub struct Staged {
 /// Where a job's upgrades stand, from cluster version 3 on.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Staging {
-    /// Counts them, their switches and their cancellations. A plan in SQL is right only after the one that it was made for.
+    /// Counts them, their switches, their cancellations and views' first floors. A plan in SQL is right only after the one that it was made for.
     pub revision: u64,
     /// There is none unless the newest program is of a staged upgrade.
     pub staged: Option<Staged>,
@@ -53,6 +53,16 @@ impl Staging {
 }
 
 impl Job {
+    /// Whether an upgrade has been accepted, and has yet to take over or to switch.
+    pub(crate) fn is_upgrading(&self) -> bool {
+        self.awaits_upgrade() || self.upgrades.staged.is_some()
+    }
+
+    /// Has the upgrades refused that are being planned now. None may be under way.
+    pub(crate) fn overtake_plans(&mut self) {
+        self.upgrades.replace(None);
+    }
+
     /// Ends the staged upgrade, and has the `chosen` program follow it.
     fn unstage(&mut self, chosen: fn(Staged) -> Successor) {
         if let Some(Successor { program, writes_topics }) = self.upgrades.replace(None).map(chosen) {

@@ -42,6 +42,8 @@ pub enum ExpiryRefusal {
     OtherColumn,
     #[error("its rows do not expire: see `weir table list`")]
     NoFloor,
+    #[error("an upgrade of the job is under way, and its new views may need all rows. Try again once it is done")]
+    Upgrading,
 }
 
 /// Raises a table's floor with the next epoch that is decided, and from then on with the running time.
@@ -66,6 +68,9 @@ impl JobCommand for Retain {
         let Retain { table, column, keep, floor_ms } = self;
         let question = CanRetain { table, column };
         question.answer_for(job_id, catalog)?;
+        if catalog.jobs[job_id].ledger.is_view_without_floor(&question.table) {
+            catalog.jobs[job_id].job.overtake_plans();
+        }
         let table = catalog.jobs[job_id].ledger.tables.get_mut(&question.table).ok_or(ExpiryRefusal::NoSuchTable)?;
         let floors = table.expiry.take().map_or_else(|| Floors::new(column), |expiry| expiry.floors);
         let origin_ms = Some(floor_ms.saturating_sub_unsigned(context.running_ms));
@@ -87,11 +92,13 @@ impl JobQuery for CanRetain {
     type Reply = Result<(), ExpiryRefusal>;
 
     fn answer_for(&self, job_id: JobId, catalog: &Catalog) -> Self::Reply {
-        match catalog.jobs[job_id].ledger.tables.get(&self.table) {
+        let (job, ledger) = (&catalog.jobs[job_id].job, &catalog.jobs[job_id].ledger);
+        match ledger.tables.get(&self.table) {
             _ if is_bookkeeping(&self.table) => Err(ExpiryRefusal::Bookkeeping),
             None => Err(ExpiryRefusal::NoSuchTable),
             Some(table) if !self.column.fits(&table.schema) => Err(ExpiryRefusal::NoTime),
             Some(table) if table.floors().is_some_and(|it| it.column != self.column) => Err(ExpiryRefusal::OtherColumn),
+            Some(_) if job.is_upgrading() && ledger.is_view_without_floor(&self.table) => Err(ExpiryRefusal::Upgrading),
             Some(_) => Ok(()),
         }
     }
@@ -117,6 +124,11 @@ impl JobCommand for StopFloor {
 }
 
 impl Ledger {
+    /// An upgrade may take the past of its new views from such a table.
+    fn is_view_without_floor(&self, table: &str) -> bool {
+        self.tables.contains_key(DIRECTORY) && self.tables.get(table).is_some_and(|it| it.expiry.is_none())
+    }
+
     /// Notes that `epoch` has a complete checkpoint. Its floors are fixed now, so a restored cluster shows it with the same.
     pub(crate) fn decide(&mut self, epoch: Epoch, context: &Context) {
         self.fix_floors(epoch, context.running_ms);

@@ -65,11 +65,17 @@ impl TimeColumn {
         !schema.is_keyed() || self.position < schema.key_columns
     }
 
+    /// Whether a row's [rank](File::ranks) says its time.
+    pub fn is_ranked(&self, schema: &TableSchema) -> bool {
+        self.position == 1 && schema.key_columns == 2 && self.null_flag.is_none()
+    }
+
     /// The times that these [ranks](File::ranks) stand for, if this column is the one that is ranked.
     fn times_of(&self, schema: &TableSchema, ranks: Option<Bounds<u64>>) -> Option<Bounds<i64>> {
-        let is_ranked = self.position == 1 && schema.key_columns == 2 && self.null_flag.is_none();
         let time = |rank| i64::MIN.wrapping_add_unsigned(rank);
-        ranks.filter(|_| is_ranked).map(|ranks| Bounds { first: time(ranks.first), last: time(ranks.last) })
+        ranks
+            .filter(|_| self.is_ranked(schema))
+            .map(|ranks| Bounds { first: time(ranks.first), last: time(ranks.last) })
     }
 
     /// The [`Run::quartiles`]. If no merge has measured them, the ends come from the ranks, and the others are estimates.

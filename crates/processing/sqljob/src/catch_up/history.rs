@@ -7,6 +7,7 @@ use std::time::Duration;
 use anyhow::{Context, Result, bail, ensure};
 use weir::Partitions;
 use weir::log::{Record, Topic};
+use weir_catalog::ledger::ListFloors;
 use weir_dialect::quote_identifier;
 use weir_engine::{Offsets, Replays};
 use weir_runtime::version::ClusterVersion;
@@ -119,7 +120,8 @@ impl Admission {
     /// Refuses to take a node's history from a table whose old rows have expired.
     pub async fn check_tables(&self, duties: &Duties) -> Result<()> {
         for (&node, table) in &duties.tables {
-            if crate::tables::snapshot_of(&self.environment, table).await.is_some() {
+            // A rule that no epoch has followed yet takes effect with the old program's last.
+            if !self.environment.meta.query(ListFloors).await.contains_key(table) {
                 continue;
             }
             let is_read = self.plan.needed_by([node]);

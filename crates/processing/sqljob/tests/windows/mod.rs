@@ -243,10 +243,14 @@ fn a_table_with_a_floor_never_passes_for_a_whole_past() {
         let table = read_directory(&trial.snapshot().await).await.unwrap().unwrap().remove(0).table;
         let column = TimeColumn { position: 0, null_flag: Some(1), unit: TimeUnit::Microseconds };
         let retain = Retain { table, column, keep: Duration::from_secs(86_400), floor_ms: 50_000 };
-        trial.cluster.tool().meta.execute(retain).await.unwrap();
+        let meta = trial.cluster.tool().meta.clone();
+        let revision = meta.query(weir_catalog::job::ReadStaging).await.revision;
+        meta.execute(retain).await.unwrap();
+        assert!(meta.query(weir_catalog::job::ReadStaging).await.revision > revision, "an earlier plan would pass");
+        let total = "CREATE MATERIALIZED VIEW total AS SELECT sum(c) FROM";
+        assert!(trial.upgrade(&format!("{job}; {total} v")).await.unwrap_err().contains("has a floor"));
         send(&trial, 1, 100..110).await;
         assert!(trial.view("v").await.unwrap().len() < 11);
-        let total = "CREATE MATERIALIZED VIEW total AS SELECT sum(c) FROM";
         let refusal = trial.upgrade(&format!("{job}; {total} v")).await.unwrap_err();
         assert!(refusal.contains("the view total needs all rows of a view whose table has a floor"), "{refusal}");
         let recent = refusal.split('`').nth(1).unwrap();

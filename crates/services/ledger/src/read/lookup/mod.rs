@@ -59,7 +59,7 @@ impl Snapshot {
         keys.dedup();
         let mut ranks = wanted_ranks(schema, scan).unwrap_or(Bounds { first: 0, last: u64::MAX });
         match self.floor_for(relation, scan)? {
-            Some(floor) if floor.column.position == 1 && schema.key_columns == 2 => {
+            Some(floor) if floor.column.is_ranked(schema) => {
                 ranks.first = ranks.first.max(ranks_of(Bounds::only(floor.lowest())).first);
             }
             Some(_) => return Ok(None),
