@@ -62,4 +62,5 @@ A run in which they waited for 50 s measured its clients: those ran for 9 s and 
 | a backup, a restore or a savepoint | They copy a manifest and its extents as before. Both forms of a table's manifest are read |
 | state beyond memory | Splits do not wait unless all pages fit |
 | a bucket that is slow | The mover's writes wait for it as archives' merges do, and no checkpoint waits for them |
+| a source in SQL with `idle_after` | Its records do not gather, as those of a job in Rust with event time do not. A review found that an early barrier could take their partition for idle |
 | a crash, a rescale, names and rights | Nothing else is stored or sent |

@@ -521,8 +521,12 @@ impl<D: Decoder<Output = Read>> Reader<Read> for ReplayingReader<D> {
         self.backfill.as_ref().filter(|_| self.chases())?.lags_at_ms(partition)
     }
 
+    /// An early barrier would take a partition for idle while its records gather, and the watermark would pass them by.
     fn gather_until(&self, moment: Moment) {
-        self.reader.iter().for_each(|reader| reader.gather_until(moment));
+        let may_idle = self.sources.all.iter().any(|(_, it)| it.watermark.is_some_and(|it| it.idle_after.is_some()));
+        if !may_idle || planted("records-of-idle-partitions-gather") {
+            self.reader.iter().for_each(|reader| reader.gather_until(moment));
+        }
     }
 
     fn backlog(&self) -> Option<u64> {

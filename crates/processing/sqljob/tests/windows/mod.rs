@@ -198,6 +198,47 @@ fn planted_bugs_are_caught() {
     }
 }
 
+/// The savepoint brings a barrier long before it is expected.
+async fn wake_a_partition_just_before_a_savepoint(simulation: Simulation) {
+    let job = "CREATE SOURCE events (n INT, t TIMESTAMPTZ, WATERMARK FOR t AS t)
+            WITH (topic = 'events', timestamps = 'milliseconds', idle_after = '2 seconds');
+        CREATE MATERIALIZED VIEW woken AS SELECT n FROM events WHERE n > 0";
+    let trial =
+        Trial::start(&simulation, Settings { workers: 1, interval: Duration::from_secs(10), ..settings() }, job).await;
+    let send = async |partition, behind_ms| {
+        let key =
+            (0..).map(|it: u32| it.to_string()).find(|it| weir_kafka::partition_for_key(it.as_bytes(), 3) == partition);
+        let t = simulation.host().wall_clock_ms() - behind_ms;
+        trial.send("events", [(key.unwrap(), Some(format!(r#"{{"n":{partition},"t":{t}}}"#)))]).await;
+    };
+    let is_over = std::cell::Cell::new(false);
+    let keep_busy = async {
+        while !is_over.get() {
+            send(0, 0).await;
+            simulation.sleep(Duration::from_millis(100)).await;
+        }
+    };
+    let wake = async {
+        simulation.sleep(Duration::from_secs(25)).await;
+        let epoch = trial.cluster.epoch().await;
+        trial.until("the next epoch", async || trial.cluster.epoch().await > epoch).await;
+        simulation.sleep(simulation.duration(Duration::from_secs(4)..Duration::from_secs(6))).await;
+        send(1, 3000).await;
+        simulation.sleep(Duration::from_millis(100)).await;
+        trial.cluster.take_savepoint("early").await.unwrap();
+        is_over.set(true);
+    };
+    futures::join!(keep_busy, wake);
+    assert_eq!(trial.view("woken").await, Ok(vec!["1".into()]), "the record was taken for late");
+}
+
+#[test]
+fn an_early_barrier_takes_no_partition_for_idle_that_has_a_record() {
+    check_seeds(0..6, wake_a_partition_just_before_a_savepoint);
+    PlantedBug::new("records-of-idle-partitions-gather", "taken for late")
+        .assert_caught(0..6, wake_a_partition_just_before_a_savepoint);
+}
+
 const EVENTS: &str = "CREATE SOURCE events (n INT, t TIMESTAMPTZ, WATERMARK FOR t AS t) WITH (topic = 'events', timestamps = 'seconds');";
 
 fn windows(source: &str) -> String {
