@@ -30,6 +30,8 @@ pub enum Waiver<'a> {
     KnownOrder(&'a str),
     /// What 0.3.0 let a changed source on Apache Kafka count only once.
     ReusedIds(&'a str),
+    /// What this source in SQL has judged to be late.
+    Lateness(&'a str),
     /// The old views of a job in SQL, while the changed ones have no answer.
     WayBack,
 }
@@ -67,6 +69,7 @@ impl fmt::Display for Waiver<'_> {
             Waiver::EarlierRecords(name) => write!(formatter, "earlier records of {name}"),
             Waiver::KnownOrder(name) => write!(formatter, "known order of {name}"),
             Waiver::ReusedIds(name) => write!(formatter, "reused ids of {name}"),
+            Waiver::Lateness(name) => write!(formatter, "lateness of {name}"),
             Waiver::WayBack => formatter.write_str("way back"),
         }
     }

@@ -17,7 +17,7 @@ use crate::clocks::WATERMARKS;
 use crate::order::{Order, keyed_topics};
 use crate::rejects::REJECTS;
 use crate::reserve::{FormerJob, Reserve};
-use crate::{provenance, staging};
+use crate::{lateness, provenance, staging};
 
 /// Begins a stored job. The plan inside has a version of its own.
 const HEADING: &str = "weir-sql-1:";
@@ -153,6 +153,9 @@ impl SqlJob {
                 ),
                 _ => _ = partial_topics.insert(waiver.to_string()),
             }
+        }
+        if let Some(previous) = previous {
+            lateness::check_change(&previous.serving().read()?.0, &self.read()?.0, drops)?;
         }
         for topic in self.sinks.intersection(&self.former_sinks) {
             ensure!(

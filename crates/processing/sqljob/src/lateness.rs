@@ -5,21 +5,25 @@
 //! what makes freeing state safe, whatever has been taken for idle.
 
 use std::cell::{Cell, OnceCell, RefCell};
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Range;
 use std::rc::Rc;
 use std::time::Duration;
 
 use datafusion::arrow::temporal_conversions::timestamp_us_to_datetime;
 use weir::Pipeline;
+use weir_engine::Waiver;
 use weir_runtime::faults::{planted, reached};
 use weir_runtime::{Host, Moment};
-use weir_views::{Clock, Clocks, Watermark};
+use weir_views::{Clock, Clocks, Plan, RelationKind, Role, Source, Watermark};
 
 use crate::catch_up::CatchUp;
 use crate::progress::Marks;
 
 /// A record raises its partition's time at most to so many microseconds past its append time.
 const MOST_AHEAD: i64 = 1_000_000;
+/// The years 1000 to 8999. Times such as 9999-12-31 stand for none, and their windows would end beyond all dates.
+const TIMES: Range<i64> = -30_610_224_000_000_000..221_845_392_000_000_000;
 
 /// Of some partitions: the time and the number of the slowest that is not idle, and the greatest time of all.
 pub(crate) type Reached = (Option<(i64, u32)>, i64);
@@ -62,14 +66,16 @@ impl Lateness {
         Lateness { part, clock, watermark, kept, partitions, floor, is_closed, catch_up, host }
     }
 
-    /// Takes the next record of `partition`, or says why it is late. Its times are in microseconds.
+    /// Takes the next record of `partition`, or says why it is rejected. Its times are in microseconds.
     pub fn judge(&self, partition: u32, time: i64, appended: i64, clocks: &RefCell<Clocks>) -> Result<(), String> {
         assert!(!self.is_closed.get(), "no record is read between a barrier and its watermarks");
         let floor = *self.floor.borrow().get_or_init(|| clocks.borrow().get(&self.clock).copied().unwrap_or(i64::MIN));
         self.with(partition, |partition| {
             partition.has_had_records = true;
             let own = partition.time.saturating_sub(self.watermark.delay);
-            if time < own {
+            if !TIMES.contains(&time) {
+                return Err("the time of a watermark must lie in the years 1000 to 8999".to_owned());
+            } else if time < own {
                 return Err(format!("it is late: its partition had passed {}", describe(own)));
             } else if time < floor && !planted("woken-partition-has-no-floor") {
                 reached("record-is-below-the-floor");
@@ -118,6 +124,33 @@ impl Lateness {
             Partition { time, has_had_records: false, quiet_since: self.host.now(), is_idle: false }
         }))
     }
+}
+
+/// Refuses to change a source of the `old` plan in a way that would find other records late, unless the upgrade `drops` that.
+///
+/// A changed source judges its past again, and nothing says any longer which partitions were idle.
+pub(crate) fn check_change(old: &Plan, new: &Plan, drops: &BTreeSet<String>) -> anyhow::Result<()> {
+    fn source_in<'a>(plan: &'a Plan, name: &str) -> Option<(u128, &'a Source)> {
+        let relation = plan.relation(name).filter(|it| matches!(it.kind, RelationKind::Source { .. }))?;
+        let node = &plan.nodes[relation.node];
+        let node = node.inputs.first().map_or(node, |&input| &plan.nodes[input]);
+        if let Role::Source(source) = node.role() { Some((node.id, source)) } else { None }
+    }
+    let rule =
+        |it: &Source| it.watermark.map(|Watermark { column, delay, .. }| (it.columns[column].name.clone(), delay));
+    for name in old.relations.iter().map(|relation| &relation.name) {
+        let Some(((old_id, old), (new_id, new))) = source_in(old, name).zip(source_in(new, name)) else { continue };
+        let is_judged_again = old.watermark.is_some() && old.topic == new.topic && old_id != new_id;
+        anyhow::ensure!(
+            !is_judged_again
+                || old.idle_after().is_none() && rule(old) == rule(new)
+                || Waiver::Lateness(name).is_in(drops),
+            "the changed source \"{name}\" would judge its past again, and could find other records late. Closed windows \
+             would then change, and `rejects` would still list records that count. Add a second source instead, or give `{}`",
+            Waiver::Lateness(name).option()
+        );
+    }
+    Ok(())
 }
 
 fn describe(micros: i64) -> String {

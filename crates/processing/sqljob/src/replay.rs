@@ -523,7 +523,7 @@ impl<D: Decoder<Output = Read>> Reader<Read> for ReplayingReader<D> {
 
     /// An early barrier would take a partition for idle while its records gather, and the watermark would pass them by.
     fn gather_until(&self, moment: Moment) {
-        let may_idle = self.sources.all.iter().any(|(_, it)| it.watermark.is_some_and(|it| it.idle_after.is_some()));
+        let may_idle = self.sources.all.iter().any(|(_, it)| it.idle_after().is_some());
         if !may_idle || planted("records-of-idle-partitions-gather") {
             self.reader.iter().for_each(|reader| reader.gather_until(moment));
         }

@@ -166,6 +166,19 @@ pub struct Source {
     pub watermark: Option<Watermark>,
 }
 
+impl Source {
+    /// Its option `idle_after`.
+    pub fn idle_after(&self) -> Option<Duration> {
+        self.watermark?.idle_after
+    }
+
+    /// What its node's id is made of. State is right however long the wait for idleness is, so that length may change.
+    pub(crate) fn identity(&self) -> Source {
+        let idle_after = self.idle_after().and(Some(Duration::ZERO));
+        Source { watermark: self.watermark.map(|it| Watermark { idle_after, ..it }), ..self.clone() }
+    }
+}
+
 /// `WATERMARK FOR`, and the option `idle_after`.
 #[derive(Clone, Copy, Serialize, Deserialize)]
 pub struct Watermark {
@@ -198,7 +211,8 @@ pub struct Dedup {
 /// One column of a [`Source`].
 #[derive(Clone, Serialize, Deserialize)]
 pub struct SourceColumn {
-    pub(crate) name: String,
+    /// As queries name it.
+    pub name: String,
     pub(crate) kind: StoredType,
     pub(crate) not_null: bool,
     /// The precision and the scale of a `numeric`.

@@ -198,6 +198,11 @@ fn planted_bugs_are_caught() {
     }
 }
 
+fn key_in(partition: i32) -> String {
+    let is_in = |key: &String| weir_kafka::partition_for_key(key.as_bytes(), 3) == partition;
+    (0..).map(|it: u32| it.to_string()).find(is_in).unwrap()
+}
+
 /// The savepoint brings a barrier long before it is expected.
 async fn wake_a_partition_just_before_a_savepoint(simulation: Simulation) {
     let job = "CREATE SOURCE events (n INT, t TIMESTAMPTZ, WATERMARK FOR t AS t)
@@ -206,10 +211,8 @@ async fn wake_a_partition_just_before_a_savepoint(simulation: Simulation) {
     let trial =
         Trial::start(&simulation, Settings { workers: 1, interval: Duration::from_secs(10), ..settings() }, job).await;
     let send = async |partition, behind_ms| {
-        let key =
-            (0..).map(|it: u32| it.to_string()).find(|it| weir_kafka::partition_for_key(it.as_bytes(), 3) == partition);
         let t = simulation.host().wall_clock_ms() - behind_ms;
-        trial.send("events", [(key.unwrap(), Some(format!(r#"{{"n":{partition},"t":{t}}}"#)))]).await;
+        trial.send("events", [(key_in(partition), Some(format!(r#"{{"n":{partition},"t":{t}}}"#)))]).await;
     };
     let is_over = std::cell::Cell::new(false);
     let keep_busy = async {
@@ -248,6 +251,58 @@ fn windows(source: &str) -> String {
 async fn send(trial: &Trial, n: i64, times: std::ops::Range<u64>) {
     trial.send("events", times.map(|t| (t.to_string(), Some(format!(r#"{{"n":{n},"t":{t}}}"#))))).await;
     trial.settle().await;
+}
+
+#[test]
+fn closed_windows_outlast_a_change_of_idle_after_and_any_other_that_would_alter_them_is_refused() {
+    check_seeds(0..2, async |simulation| {
+        let job = |delay: u32, idle_after: u32, more: &str| {
+            format!(
+                "CREATE SOURCE events (n INT, {more} t TIMESTAMPTZ, WATERMARK FOR t AS t - INTERVAL '{delay} seconds')
+                 WITH (topic = 'events', timestamps = 'seconds', idle_after = '{idle_after} seconds');
+                 CREATE MATERIALIZED VIEW closed AS
+                 SELECT window_start, sum(n) AS s FROM TUMBLE(events, t, '10 s') GROUP BY 1 EMIT ON WINDOW CLOSE;
+                 CREATE MATERIALIZED VIEW total AS SELECT sum(s) FROM closed"
+            )
+        };
+        let trial = Trial::start(&simulation, settings(), &job(1, 2, "")).await;
+        let total_after = async |partition, n: u32, t: u32| {
+            trial.send("events", [(key_in(partition), Some(format!(r#"{{"n":{n},"t":{t}}}"#)))]).await;
+            simulation.sleep(Duration::from_secs(15)).await;
+            trial.view("total").await.unwrap().remove(0)
+        };
+        total_after(0, 1, 5).await;
+        assert_eq!(total_after(0, 10, 25).await, "1");
+        assert_eq!(total_after(1, 1000, 6).await, "1");
+        trial.upgrade(&job(1, 3600, "")).await.unwrap();
+        // The other partitions now hold the watermark back.
+        assert_eq!(total_after(0, 100, 45).await, "1");
+        trial.upgrade(&job(1, 3, "")).await.unwrap();
+        assert_eq!(total_after(0, 0, 46).await, "11");
+
+        for changed in [job(2, 3, ""), job(1, 3, "more INT,")] {
+            let refusal = trial.upgrade(&changed).await.unwrap_err();
+            assert!(refusal.contains("--drop 'lateness of events'"), "{refusal}");
+        }
+        trial.upgrade_dropping(&job(2, 3, ""), "lateness of events").await.unwrap();
+        assert_eq!(total_after(0, 0, 47).await, "1011");
+
+        let twin = job(1, 4, "").split(';').next().unwrap().replace("SOURCE events", "SOURCE twin");
+        let refusal = weir_sqljob::SqlJob::plan(&format!("{}; {twin}", job(1, 3, "")), None, 1).err().unwrap();
+        assert!(refusal.to_string().contains("differs only in the length"), "{refusal}");
+    });
+}
+
+#[test]
+fn a_time_that_stands_for_none_is_rejected_and_fails_no_window() {
+    check_seeds(0..1, async |simulation| {
+        let job = "CREATE SOURCE events (t TIMESTAMPTZ, WATERMARK FOR t AS t) WITH (topic = 'events');
+            CREATE MATERIALIZED VIEW v AS SELECT count(*), max(window_end) > min(window_start) AS any FROM HOP(events, t, '7 days', '14 days')";
+        let trial = Trial::start(&simulation, settings(), job).await;
+        let days = ["0001-01-01", "0999-12-31", "1000-01-01", "9999-12-31", "9000-01-01", "8999-12-31"];
+        trial.send("events", days.map(|day| ("key".into(), Some(format!(r#"{{"t":"{day}T00:00:00Z"}}"#))))).await;
+        assert!(trial.view("v").await.unwrap()[0].starts_with("4|"));
+    });
 }
 
 #[test]

@@ -56,8 +56,13 @@ impl Graph {
         deadlines: Vec<Deadline>,
     ) -> Result<usize> {
         let input_ids = Vec::from_iter(inputs.iter().map(|&input| self.plan.nodes[input].id));
-        let id =
-            fingerprint(&(&operator, input_ids, Vec::from_iter(types.iter().cloned().map(weir_dialect::StoredType))));
+        let identity =
+            if let Operator::Source(source) = &operator { Some(Operator::Source(source.identity())) } else { None };
+        let id = fingerprint(&(
+            identity.as_ref().unwrap_or(&operator),
+            input_ids,
+            Vec::from_iter(types.iter().cloned().map(weir_dialect::StoredType)),
+        ));
         let id = if deadlines.is_empty() { id } else { fingerprint(&(id, &deadlines)) };
         let (owner, operator) = (self.owner.clone(), Arc::new(operator));
         self.insert(Node { id, owner, inputs: inputs.into(), types, operator, deadlines })

@@ -83,7 +83,11 @@ impl Planner<'_> {
             time_unit,
             watermark,
         };
+        let idle_after = source.idle_after();
         let mut node = self.graph.add(Operator::Source(source), &[], types.clone())?;
+        if self.graph.plan.sources().any(|(place, it)| place == node && it.idle_after() != idle_after) {
+            return Err(invalid("an earlier source differs only in the length of \"idle_after\". Give both the same"));
+        }
         if !key.is_empty() {
             node = self.graph.add(Operator::Latest(key.clone()), &[node], types)?;
         }
