@@ -48,6 +48,7 @@ pub(crate) struct History {
     cramped: BTreeSet<usize>,
     /// Whether the drawn producers are idle for now.
     is_resting: bool,
+    brisk_period: Duration,
 }
 
 /// The number of the producer that [`Input::quicken`] adds. At most three are drawn.
@@ -104,6 +105,12 @@ impl Input {
 
     /// Adds a producer whose records close intervals on every worker each second, however little the drawn ones do.
     pub fn quicken(&self) {
+        self.quicken_to(Duration::from_secs(1));
+    }
+
+    /// The same in each `period`.
+    pub fn quicken_to(&self, period: Duration) {
+        self.history.borrow_mut().brisk_period = period;
         self.quickening.notify_one();
     }
 
@@ -400,7 +407,8 @@ impl Clients {
             for message in messages {
                 self.send(&producer, BRISK_PRODUCER, message).await;
             }
-            self.simulation.sleep(Duration::from_secs(1)).await;
+            let period = self.history.borrow().brisk_period;
+            self.simulation.sleep(period).await;
         }
         let _ = producer.flush().await;
     }

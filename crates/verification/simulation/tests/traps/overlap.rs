@@ -1,6 +1,7 @@
 //! Crashes while one checkpoint is being completed and the workers are taking the next.
 
 use weir_catalog::ledger::{Head, ListPrepared};
+use weir_runtime::version::{ClusterVersion, Versions};
 use weir_simulation::Administrator;
 use weir_simulator::{PlantedBug, check_seeds};
 
@@ -54,10 +55,9 @@ fn a_successor_finishes_or_aborts_the_transactions_of_two_epochs() {
 /// FLINK-38574. In a bucket, nothing but the worker's hold keeps a new snapshot alive.
 #[test]
 fn the_completion_of_one_checkpoint_does_not_release_the_files_of_the_next() {
-    let story = async |simulation: Simulation| {
-        // Pages then leave memory between barriers, and the worker has no more use for what a snapshot saved of them.
-        simulation.plant("tables-have-little-room");
-        let trial = running(&simulation, Shape { has_bucket: true, ..breathless() }).await;
+    async fn story(simulation: Simulation, shape: Shape, period: Option<Duration>) {
+        let trial = running(&simulation, Shape { has_bucket: true, ..shape }).await;
+        period.inspect(|&period| trial.input.quicken_to(period));
         for _ in 0..10 {
             let freezing = freeze_two_ahead(&simulation, &trial, "coordinator-after-decision");
             simulation.within(MINUTE, "two checkpoints to overlap", freezing).await.resume();
@@ -69,7 +69,22 @@ fn the_completion_of_one_checkpoint_does_not_release_the_files_of_the_next() {
         simulation.sleep(SECOND).await;
         assert_eq!(simulation.times_reached("decision-names-deleted-extent"), 0, "a snapshot was released early");
         slow_down_and_conclude(&simulation, trial).await;
+    }
+    // Pages leave memory between barriers, and the worker has no more use for what a snapshot saved of them.
+    check_seeds(0..2, async |simulation| {
+        simulation.plant("tables-have-little-room");
+        story(simulation, breathless(), None).await
+    });
+    // The same keys change in every epoch, so each snapshot replaces all of the one before, whatever else is drawn.
+    let busy = async |simulation: Simulation| {
+        // From version 3 the coordinator must read each new object, so pausing it would send snapshots to the stores.
+        simulation.install(Versions { newest: ClusterVersion::SECOND, ..Versions::SOURCE });
+        let mut shape = breathless();
+        shape.job.memory_budget = 1 << 30;
+        story(simulation, shape, Some(SECOND / 10)).await
     };
-    check_seeds(0..2, story);
-    PlantedBug::new("worker-releases-later-snapshot", "released early").assert_caught(0..4, story);
+    check_seeds(0..2, busy);
+    for seed in 0..4 {
+        PlantedBug::new("worker-releases-later-snapshot", "released early").assert_caught(seed..seed + 1, busy);
+    }
 }
