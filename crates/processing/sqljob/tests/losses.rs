@@ -38,7 +38,10 @@ fn a_command_that_was_interrupted_excuses_no_later_loss() {
         simulation.sleep(Duration::from_secs(10)).await;
         trial.cluster.abandon_skip_lost("events").await;
         lose(&trial, 100..150).await;
-        assert_eq!(trial.view("total").await.unwrap(), ["100"]);
+        simulation.sleep(Duration::from_secs(60)).await;
+        let newest = trial.snapshot().await;
+        assert_eq!(view(&newest, "total").await.unwrap(), ["100"]);
+        assert!(newest.rows(&Scan::of("log_gaps")).await.unwrap().is_empty());
     });
 }
 

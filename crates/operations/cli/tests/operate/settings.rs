@@ -175,6 +175,8 @@ fn a_copy_of_the_bucket_must_have_its_objects_to_their_ends() {
     let dir = cluster.dir();
     succeed(dir, &format!("set s3 {} --dir .", inline(&server.section())));
     let readings = r#"seq 200000 | awk '{ printf "0\treadings\t%d\t0\t{\"meter\":%d,\"at\":20,\"milli_wh\":%d}\n", $1, $1, rand() * 50000 }'"#;
+    // The ledger's objects have a check of their own, which would come first.
+    succeed(dir, "set ledger_files stores --dir .");
     // One checkpoint then has all the state, so each worker's is large enough for the bucket.
     succeed(dir, "set interval 1h --dir .");
     crate::operate::upgrade::send(dir, readings);
