@@ -1,7 +1,7 @@
 //! The story in which features meet, and the bugs of earlier releases that it catches.
 
 use weir_simulation::story_where_features_meet;
-use weir_simulator::{PlantedBug, check_seeds};
+use weir_simulator::{PlantedBug, Summary, check_seeds};
 
 #[test]
 fn seeds_in_which_features_meet_pass() {
@@ -24,13 +24,17 @@ fn seeds_in_which_features_meet_pass() {
         "ledger-trims-a-run",
         "savepoint-is-read",
         "older-backup-is-restored",
-        "older-moment-is-restored",
         "final-backup-is-restored",
         "copy-shares-the-bucket",
         "copy-is-restored-beside-its-original",
     ] {
         assert!(summary.passed == 1 || summary.reached.contains_key(case), "no seed reached {case}");
     }
+    // One seed in fifteen gets there, and each new feature draws all anew. So more are run, and must pass, until one has.
+    let is_reached =
+        |summary: &Summary| summary.passed == 1 || summary.reached.contains_key("older-moment-is-restored");
+    let mut more = (40..200).step_by(8).map(|first| check_seeds(first..first + 8, story_where_features_meet));
+    assert!(is_reached(&summary) || more.any(|summary| is_reached(&summary)), "no seed restored an older moment");
 }
 
 #[test]
