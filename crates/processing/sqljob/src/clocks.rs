@@ -10,7 +10,7 @@ use std::rc::Rc;
 use anyhow::Result;
 use weir::Pipeline;
 use weir::ledger::{Cells, ColumnType, Ledger, Row, TableSchema};
-use weir_catalog::Token;
+use weir_catalog::{Token, ledger::WATERMARKS};
 use weir_engine::{BatchOperator, BatchOutput};
 use weir_runtime::Host;
 use weir_views::{Clock, Clocks, Plan};
@@ -19,8 +19,6 @@ use crate::catch_up::CatchUp;
 use crate::exchange::{Hashed, deliver};
 use crate::lateness::{Lateness, Reached};
 use crate::progress::Marks;
-
-pub(crate) const WATERMARKS: &str = "watermarks";
 
 /// From one worker: how far it has got in each source that has a watermark, by its part, and the time of day.
 type Report = (BTreeMap<usize, Reached>, i64);

@@ -7,13 +7,13 @@ use base64::prelude::{BASE64_STANDARD, Engine};
 use serde::{Deserialize, Serialize};
 use weir::Pipeline;
 use weir::ledger::{ColumnType, TableSchema};
+use weir_catalog::ledger::WATERMARKS;
 use weir_catalog::log::check_topic_name;
 use weir_engine::Waiver;
 use weir_sql::views::{HIDDEN, StoredColumn, StoredView};
 use weir_views::{Deadline, Plan, Relation, RelationKind, Role};
 
 use crate::catch_up::{NO_PARTIAL_PAST, whole_parts};
-use crate::clocks::WATERMARKS;
 use crate::order::{Order, keyed_topics};
 use crate::rejects::REJECTS;
 use crate::reserve::{FormerJob, Reserve};

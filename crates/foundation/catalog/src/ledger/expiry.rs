@@ -12,6 +12,8 @@ use crate::{Catalog, Context, JobCommand, JobQuery};
 
 /// The tables that say what has become of each record, and the list of views.
 const BOOKKEEPING: [&str; 5] = [EPOCHS, EPOCH_OFFSETS, DIRECTORY, "held", "rejects"];
+/// A job in SQL has its sources' watermarks in this table. One in Rust may use the name for its own.
+pub const WATERMARKS: &str = "watermarks";
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(super) struct Expiry {
@@ -95,6 +97,7 @@ impl JobQuery for CanRetain {
         let (job, ledger) = (&catalog.jobs[job_id].job, &catalog.jobs[job_id].ledger);
         match ledger.tables.get(&self.table) {
             _ if is_bookkeeping(&self.table) => Err(ExpiryRefusal::Bookkeeping),
+            _ if self.table == WATERMARKS && ledger.tables.contains_key(DIRECTORY) => Err(ExpiryRefusal::Bookkeeping),
             None => Err(ExpiryRefusal::NoSuchTable),
             Some(table) if !self.column.fits(&table.schema) => Err(ExpiryRefusal::NoTime),
             Some(table) if table.floors().is_some_and(|it| it.column != self.column) => Err(ExpiryRefusal::OtherColumn),

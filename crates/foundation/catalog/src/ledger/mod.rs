@@ -29,7 +29,7 @@ use std::sync::Arc;
 use serde::{Deserialize, Serialize};
 
 pub use commit::{Commit, CommitMore, EpochDescription, EpochRecord, Head, Offset, Progress, SkipEpochs};
-pub use expiry::{CanRetain, ExpiryRefusal, FloorRule, ListFloors, Retain, StopFloor, is_bookkeeping};
+pub use expiry::{CanRetain, ExpiryRefusal, FloorRule, ListFloors, Retain, StopFloor, WATERMARKS, is_bookkeeping};
 pub use floors::{Floor, Floors, TimeColumn, TimeUnit};
 pub use maintenance::{Abandon, Claim, ClaimRun, Claims, InstallArchive, InstallMerge, InstallTrimmed, Retention};
 pub use names::{DropEpoch, EpochRoom, KeepEpoch, KeepTables, ListNamedEpochs, NameLimits, NamedEpoch, is_epoch_name};

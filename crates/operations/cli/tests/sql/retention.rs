@@ -125,7 +125,7 @@ fn old_intervals_expire_but_for_names_and_open_cursors_and_no_further_after_a_re
 fn a_views_rows_expire_by_any_kind_of_time_and_a_new_view_of_its_name_has_no_floor() {
     let dir = tempfile::tempdir().unwrap();
     let mut shell = Shell::start(dir.path(), dir.path(), &dir.path().join("data"));
-    let write_job = |renamed: &str, condition: &str| {
+    let write_job = |renamed: &str, condition: &str, more: &str| {
         let job = format!(
             "CREATE SOURCE r (id BIGINT, t TIMESTAMPTZ) WITH (topic = 'r');
             CREATE MATERIALIZED VIEW events AS SELECT id, t FROM r {condition};
@@ -133,11 +133,11 @@ fn a_views_rows_expire_by_any_kind_of_time_and_a_new_view_of_its_name_has_no_flo
             CREATE MATERIALIZED VIEW seen AS SELECT id, max(t::timestamp) AS last FROM r GROUP BY id;
             CREATE MATERIALIZED VIEW inner_one AS SELECT t, count(*) AS n FROM r GROUP BY t;
             CREATE MATERIALIZED VIEW outer_one AS SELECT t FROM inner_one WHERE n > 1;
-            CREATE SINK alerts FROM outer_one WITH (topic = 'alerts');"
+            CREATE SINK alerts FROM outer_one WITH (topic = 'alerts'); {more}"
         );
         std::fs::write(dir.path().join("job.sql"), job).unwrap();
     };
-    write_job("daily", "");
+    write_job("daily", "", "");
     succeed(&dir, "up --dir data --job job.sql --machines 1 --interval 500ms");
     let send = r#"for id in 1 2 3 4; do echo "$id|{\"id\": $id, \"t\": \"$(date -u -d "$((id * 2 - 2)) days ago" +%FT%TZ)\"}"; done | send r
         echo '5|{"id": 5}' | send r; wait_for 5; echo $LEDGER"#;
@@ -166,13 +166,14 @@ fn a_views_rows_expire_by_any_kind_of_time_and_a_new_view_of_its_name_has_no_flo
         }
     }
 
-    write_job("days", "WHERE id > 0");
+    write_job("days", "WHERE id > 0", "CREATE MATERIALIZED VIEW later AS SELECT count(*) AS n FROM seen;");
     succeed(&dir, "upgrade --dir data --job job.sql --drop daily");
     shell.run(
         "for try in {1..900}; do [[ $(ask 'SELECT count(*) FROM events, days') == 25 ]] && break; sleep 0.2; done\n",
     );
     assert_eq!(client.row("SELECT count(*) FROM events, days"), "25");
     assert_eq!(client.rows("SELECT table_name, column_name FROM weir.table_floors"), ["seen|last"]);
+    succeed(&dir, "table retain seen --by last --for 5days --delete --dir data");
     assert_eq!(client.row("SELECT count(*) FROM seen"), "3");
 
     let job = "CREATE SOURCE r (id BIGINT, t TIMESTAMPTZ) WITH (topic = 'r'); CREATE MATERIALIZED VIEW events AS SELECT * FROM r;";

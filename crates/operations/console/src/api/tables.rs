@@ -160,9 +160,10 @@ impl Tables {
 }
 
 impl Table {
-    fn time_column(&self, name: &str) -> Result<TimeColumn> {
+    /// If it `has_floor`, its readers came later, and that floor must still be able to wait or go on.
+    fn time_column(&self, name: &str, has_floor: bool) -> Result<TimeColumn> {
         ensure!(!is_bookkeeping(&self.stored_name), ExpiryRefusal::Bookkeeping);
-        if let Some(reader) = &self.read_by {
+        if let Some(reader) = self.read_by.as_ref().filter(|_| !has_floor) {
             bail!("{reader} reads it, and would go on with the rows that are gone");
         }
         let column = self.columns.get(name);
@@ -215,7 +216,10 @@ async fn retain(
     let tables = Tables::read(&bridge, id).await?;
     let refused = || format!("nothing was changed: the rows of `{}` cannot expire as asked", request.table);
     let table = tables.get(&request.table)?;
-    let (column, table) = (table.time_column(&request.column).with_context(refused)?, table.stored_name.clone());
+    let rules = bridge.ask(async move |site| tables::rules(site.job(id)).await).await??;
+    let has_floor = rules.contains_key(&table.stored_name);
+    let (column, table) =
+        (table.time_column(&request.column, has_floor).with_context(refused)?, table.stored_name.clone());
     let checked = table.clone();
     bridge.ask(async move |site| tables::check(site.job(id), checked, column).await).await?.with_context(refused)?;
     let now_seconds = bridge.ask(async |site| tables::log_time_ms(&site).await).await??.div_euclid(1000);
