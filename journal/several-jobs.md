@@ -59,6 +59,7 @@ The simulator runs a machine's added jobs in one process. A task that was detach
 
 A review found two more. A job that was added again wrote its whole output again into its namesake's topic, so a topic now remembers its writer.
 And an added job stopped a topic's compaction outside its budget, even once it had stopped. Such a topic now counts whole, and a stopped job is left out.
+A test by hand found that a job which stopped before its first checkpoint began afresh when it was resumed, and so skipped what had expired. The catalog now refuses to resume it then.
 
 ## Where it meets other features
 

@@ -32,6 +32,9 @@ pub(crate) struct Added {
     pub handed_over: Option<(Generation, String)>,
     /// As of the last tick.
     pub usage: JobUsage,
+    /// While it is stopped without a checkpoint, by which it would notice a loss: what its input had lost by then.
+    #[serde(default)]
+    pub losses: Option<u64>,
 }
 
 /// Why a job was not added, changed or removed.
@@ -72,6 +75,11 @@ pub enum Refusal {
     NamedEpoch(String),
     #[error(transparent)]
     Input(#[from] InputRefusal),
+    #[error(
+        "the job stopped before its first checkpoint, and some of its input has expired or been compacted since. To do \
+         without that, remove the job and add it again"
+    )]
+    InputIsGone,
 }
 
 /// Makes a job that has no program yet, in place of any other such of its name.
@@ -137,6 +145,8 @@ impl JobCommand for ChangeJob {
             return Err(Refusal::Removing);
         } else if used > settings.disk_bytes {
             return Err(Refusal::BudgetTooLow(used));
+        } else if catalog.jobs[job_id].added.losses.is_some_and(|it| it != catalog.log.losses_of_input(job_id)) {
+            return Err(Refusal::InputIsGone);
         }
         // Its processes take these up as they run.
         let JobSettings { interval, disk_bytes, .. } = settings;
@@ -146,6 +156,7 @@ impl JobCommand for ChangeJob {
         if is_resumed {
             reached("stopped-job-resumes");
             catalog.jobs[job_id].job.set_closing(false);
+            catalog.jobs[job_id].added.losses = None;
             catalog.log.hold_inputs_anew(job_id);
         }
         if is_resumed || needs_restart {

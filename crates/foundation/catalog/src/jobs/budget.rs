@@ -75,6 +75,7 @@ impl Catalog {
         let slot = &self.jobs[job_id];
         let owes_tables = slot.writes_tables() && slot.ledger.head() < slot.job.latest_epoch();
         if !owes_tables && !slot.owes_output() || context.running_ms - since_ms >= STOPPING_MS {
+            self.jobs[job_id].added.losses = slot.job.latest.is_none().then(|| self.log.losses_of_input(job_id));
             self.log.lift_hold(job_id);
             self.restart_job(job_id, "the job has stopped".to_owned());
             self.set_phase(job_id, Phase::Stopped { cause });

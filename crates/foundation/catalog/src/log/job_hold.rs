@@ -134,6 +134,13 @@ impl Log {
         own_bytes.saturating_add(self.expired_bytes_behind(&shared))
     }
 
+    /// A number that changes whenever records of a job's topics expire, are deleted, or are compacted.
+    pub(crate) fn losses_of_input(&self, job_id: JobId) -> u64 {
+        let topics = self.layout.rules.inputs_of(job_id).filter_map(|(name, _)| self.layout.topics.get(name));
+        let partitions = topics.flat_map(Topic::ids).map(|id| &self.partitions[id.0 as usize]);
+        partitions.flat_map(|it| [it.bounds.start as u64, it.segments.compactions]).fold(0, u64::wrapping_add)
+    }
+
     /// About how many bytes one copy of a topic's records takes.
     pub(crate) fn bytes_of(&self, topic: &str) -> u64 {
         let ids = self.layout.topics.get(topic).into_iter().flat_map(Topic::ids);

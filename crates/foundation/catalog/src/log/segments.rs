@@ -48,7 +48,7 @@ pub(super) struct Segments {
     incomplete: BTreeMap<i64, u64>,
     /// See [`CountCompactions`].
     #[serde(default)]
-    compactions: u64,
+    pub compactions: u64,
     /// Their end when the cluster's version became 3. Version 1 did not note a compaction that it never finished.
     #[serde(default)]
     unnoted_end: i64,

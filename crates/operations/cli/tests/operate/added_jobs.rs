@@ -235,3 +235,20 @@ fn a_transaction_that_began_before_a_jobs_first_epoch_still_lists_tables() {
         for try in {1..60}; do list & sleep 0.05; done | sort -u; wait"#;
     assert_eq!(site.run(script), "t");
 }
+
+#[test]
+fn a_job_that_stopped_before_its_first_checkpoint_skips_nothing_in_silence() {
+    let mut site = shop();
+    site.run(
+        r#"head -c 15000000 /dev/urandom | base64 -w 1000 | sed 's/.*/1|{"shop": 2, "words": "&"}/' | send sales
+        view 'sales (words text)' sales 'kept AS SELECT words, count(*) FROM sales GROUP BY words' > words.sql
+        weir job add --dir data words --job words.sql --disk-mib 1 || true"#,
+    );
+    site.lists("*words*has stopped*");
+    site.run(r#"weir set retention 5s --dir data --delete; becomes 0 'kcat -b "$KAFKA" -C -t sales -eq | wc -l'"#);
+    // Whether it had completed a checkpoint is a matter of timing.
+    let resumed = site.run("weir job set --dir data words --disk-mib 500 2>&1 || true");
+    if !resumed.contains("some of its input has expired") {
+        site.lists("*words*Nothing was skipped*");
+    }
+}
