@@ -144,6 +144,11 @@ fn each_job_is_a_schema_with_epochs_of_its_own() {
     assert!(site.ask(r"\d big.totals").contains("shop|bigint"));
     assert!(site.run(r#"pg_dump "$LEDGER" -t big.totals"#).contains("COPY big.totals"));
 
+    site.run(
+        "view 'sales (shop int8)' sales 'weir_view_sources AS SELECT count(*) AS n FROM sales' > odd.sql; add odd odd.sql",
+    );
+    site.answers("SELECT n FROM odd.weir_view_sources", "20");
+
     let at = |epochs: &str| format!("SET weir.epoch = '{epochs}'; {BOTH}");
     assert_eq!(site.ask(&at("big:early")), "100|10");
     assert_eq!(site.ask(&at("early, big:early")), "50|10");

@@ -33,7 +33,7 @@ const TOPIC_PREFIX: &str = "log.";
 
 /// It is not listed among the tables, so that a dump leaves it out.
 const VIEW_SOURCES: &str = "weir.view_sources";
-/// An added job has each of these in its own schema, with `_` in place of the dot.
+/// An added job has each of these in its own schema, with `_` in place of the dot, unless a table of its own has that name.
 const SYSTEM_TABLES: [&str; 3] = [VIEW_SOURCES, TABLE_FLOORS, STORED_COLUMNS];
 
 /// What the catalog calls a topic. PostgreSQL's clients cut names to 63 bytes, so a longer one gets a short form.
@@ -98,8 +98,10 @@ impl LedgerTables {
     fn in_job<'a>(&self, name: &'a str) -> Result<Option<(Arc<LedgerTables>, &'a str)>, SqlError> {
         let is_job = |(job, _): &(&str, &str)| self.contents.schemas.iter().any(|schema| schema.name == *job);
         let Some((job, table)) = name.split_once('.').filter(is_job) else { return Ok(None) };
-        let table = SYSTEM_TABLES.into_iter().find(|it| it.replace('.', "_") == table).unwrap_or(table);
-        Ok(self.added.of(job, &self.loan)?.map(|tables| (tables, table)))
+        let Some(tables) = self.added.of(job, &self.loan)? else { return Ok(None) };
+        let system = SYSTEM_TABLES.into_iter().find(|it| it.replace('.', "_") == table);
+        let is_own = tables.contents.resolve(table)?.is_some();
+        Ok(Some((tables, system.filter(|_| !is_own).unwrap_or(table))))
     }
 
     /// The bytes of one copy of a table's files, or `None` for a topic. It blocks, so the runtime must have several threads.
