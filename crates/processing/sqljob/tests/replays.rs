@@ -114,6 +114,8 @@ fn a_drop_of_expired_records_under_0_3_0_excuses_none_that_expire_during_the_rep
         trial.upgrade_as_0_3_0(&format!("{TOTAL}; {COUNTS}"), "events").await.unwrap();
         let first = trial.snapshot().await.epoch();
         trial.until("it has come some way", async || trial.snapshot().await.epoch().0 > first.0 + 2).await;
+        // The upgrade's own hold ends just after a commit, unless a new generation begins first.
+        simulation.sleep(Duration::from_millis(500)).await;
 
         // Without the job's hold, the log expires as Apache Kafka's does.
         trial.rescale(0);
