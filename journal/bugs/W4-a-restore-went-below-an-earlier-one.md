@@ -38,6 +38,8 @@ Drills that do not say so now take a stride each, so from 3 * 10^12 on, a restor
 We first put that mark at 5 * 10^12, and its test showed that a number above 4 * 10^12 was silently replaced by a low one, since no stamp can give it. Such a restore is now refused.
 The other price is that a second restore lies a stride ahead of the clock, so a third that has no record at all of it needs 12 more days to be above it. That case was never promised.
 
+An independent test then ran three restores at once, and two took the same number, since each had read the record before either wrote. A command now looks again after it has written, and goes above any entry that is new.
+
 **Left.**
 
 - A clock can only add room. A cluster that has used more than a stride out of the restore's sight is passed only by it, which the guarantees list.

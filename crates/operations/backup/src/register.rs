@@ -3,6 +3,8 @@
 //! Each is an empty file, whose name has its [`Reservation`](weir_catalog::incarnations::Reservation). A place that cannot
 //! be read or written is passed over, since a recovery must not wait for it.
 
+use std::time::Duration;
+
 use weir_catalog::Catalog;
 use weir_catalog::incarnations::{Earlier, Reservation};
 use weir_runtime::Host;
@@ -10,6 +12,9 @@ use weir_runtime::faults::planted;
 
 use crate::Place;
 use crate::listing::{Entry, Name};
+
+/// Two commands that have seen each other must not try again in step.
+const MOST_PAUSE_MS: u64 = 1000;
 
 /// The places in which a command looks for the incarnations of one cluster, and records its own.
 #[derive(Clone, Default)]
@@ -32,10 +37,19 @@ impl Register {
         supersedes: bool,
         is_drill: bool,
     ) -> Reservation {
-        let (reservation, others) = self.propose(author, host, catalog, in_bucket).await;
-        let outdated = Vec::from_iter(others.into_iter().filter(|it| supersedes || !it.supersedes).map(Name::Entry));
-        self.record(Entry { reservation, supersedes, is_drill, author }, &outdated).await;
-        reservation
+        loop {
+            let (reservation, others) = self.propose(author, host, catalog, in_bucket).await;
+            let own = Entry { reservation, supersedes, is_drill, author };
+            let outdated =
+                Vec::from_iter(others.iter().filter(|it| supersedes || !it.supersedes).copied().map(Name::Entry));
+            self.record(own, &outdated).await;
+            // Of two commands that run at once, at least the later sees the other's entry now, and goes above it.
+            let is_rival = |it: &Entry| *it != own && !others.contains(it) && !it.is_fellow_of(author);
+            if !self.entries().await.iter().any(is_rival) {
+                return reservation;
+            }
+            host.sleep(Duration::from_millis(host.random() % MOST_PAUSE_MS)).await;
+        }
     }
 
     /// What `author` would reserve, and the entries that this is above.

@@ -3,7 +3,7 @@
 use std::rc::Rc;
 use std::time::Duration;
 
-use weir_backup::Heir;
+use weir_backup::{Heir, Place, Register};
 use weir_catalog::incarnations::ListGaps;
 use weir_simulation::{Cluster, Shape, SimulatedBucket, Vault};
 use weir_simulator::{Machine, PlantedBug, Simulation, check_seeds};
@@ -74,4 +74,20 @@ fn power_cuts_around_the_jump_cause_no_second_one() {
     };
     check_seeds(0..20, story);
     PlantedBug::new("spent-word-jumps-again", "of an earlier one").assert_caught(0..20, story);
+}
+
+#[test]
+fn commands_that_reserve_at_the_same_time_leave_each_other_room() {
+    check_seeds(0..20, async |simulation| {
+        let (host, catalog) = (simulation.host(), weir_catalog::Catalog::default());
+        let register = Register(vec![Place::bucket(&host, Rc::new(SimulatedBucket::new(&simulation)))]);
+        let reserve = async |delay_ms| {
+            // Entries that are equal to the millisecond are one file. Real restores also differ by their marks.
+            simulation.sleep(Duration::from_millis(delay_ms)).await;
+            register.reserve(&host, &catalog, false).await.number
+        };
+        let mut numbers = futures::future::join_all([1, 2, 3].map(reserve)).await;
+        numbers.sort();
+        assert!(numbers.windows(2).all(|pair| pair[1] - pair[0] >= 1_000_000_000), "{numbers:?}");
+    });
 }
