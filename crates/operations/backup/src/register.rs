@@ -25,7 +25,7 @@ impl Register {
     ///
     /// It `supersedes` final backups if it jumps, and the original's clients may follow it.
     pub async fn reserve(&self, host: &Host, catalog: &Catalog, supersedes: bool) -> Reservation {
-        self.reserve_as((0, 0), host, catalog, None, supersedes, false).await
+        self.reserve_as((host.random(), 0), host, catalog, None, supersedes, false).await
     }
 
     pub(crate) async fn reserve_as(

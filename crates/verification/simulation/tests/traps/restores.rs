@@ -82,7 +82,6 @@ fn commands_that_reserve_at_the_same_time_leave_each_other_room() {
         let (host, catalog) = (simulation.host(), weir_catalog::Catalog::default());
         let register = Register(vec![Place::bucket(&host, Rc::new(SimulatedBucket::new(&simulation)))]);
         let reserve = async |delay_ms| {
-            // Entries that are equal to the millisecond are one file. Real restores also differ by their marks.
             simulation.sleep(Duration::from_millis(delay_ms)).await;
             register.reserve(&host, &catalog, false).await.number
         };
