@@ -209,3 +209,51 @@ While it uploads, a worker now pauses after a slice of 100 ms or more, for a ten
 
 The question for this run: with [kept state and borrowed keys](shares.md) and [shorter checkpoints](short-checkpoints.md), what is the lag for ten minutes of uneven keys from 1,000 producers, without a fault, through a destroyed machine, and with a zone that stays away?
 One computer could not say, since its producers and workers were short of CPU. Is every bill right?
+
+This is **one run** of `d4f832da` for 600 s, with the first table's method, the workload `skew` and the seed 9301. The interval was 500 ms from second 244 to 314. A worker's machine was destroyed at second 364, and its zone, with the coordinator, was cut off for good at 474.
+**One of the six clients never kept up.** Its lag grew by 7.6 s in every 10, so the cluster got about 3.5 million readings a second. It grew at that pace through every fault, and nearly so after the others had stopped, while the coordinator's lag came back to normal.
+So its records waited before the log, and not because the cluster was busy. We took no samples on the clients, and cannot say whether its machine, its link or Weir's producer was at fault. In the run before, the worst client was another machine.
+The lags below are those of the other five. **No aim was met.** The bills had not been verified when this was written.
+
+| worst lag, s | aim | second table | now |
+| --- | --- | --- | --- |
+| the 90 s without a new generation, at 1 s | 2 | | 2.0 to 2.7, by client |
+| no fault, at 1 s, before second 244 | 2 | 7.9 | **10.9** |
+| no fault, at 500 ms | 1 | 2.0 | **15.1**. Its first 12 s had 1.9 |
+| a worker's machine is lost | 3 | 5.9 | **5.0** |
+| a zone is cut off | 4 | 8.0 | **11.0**. Lag was already 4.7 s, from three moves just before |
+| the whole run | | | **15.8**, while a worker returned. The median was 1.2 to 1.3, and the p99 7.1 |
+
+In those calm 90 s a checkpoint took 390 ms at the median and 739 at p99: 140 to align, 188 to upload on the last worker, 29 to decide and 16 to commit. The last worker's host withheld 1.1 cores.
+
+### Why planned moves still cost so much
+
+There were 42 generations: 4 recoveries, 7 moves away from a slow machine, 4 returns, and **27 steps in which a worker that had returned took back more of its keys.**
+
+**Restoring was no longer the main cost.** The median worker had its state back after 0.07 to 0.4 s, and the slowest after 0.2 to 1 s in all but three generations. Yet each generation added 1.5 to 2 s of lag.
+Its first commit came about 2 s after its start, of which half a second was the wait for the first barrier, and 0.6 to 1.2 s the checkpoint. And **that commit did not move the oldest unread record at all,** though the workers wrote as much state as for a second of input.
+So some partition was not read in the first epoch. The logs do not say which, or why.
+
+**The steps made that add up.** Each began right after the second commit of the one before, without asking whether the job had caught up:
+
+| a generation starts at second | 53.2 | 56.2 | 59.4 | 62.9 |
+| --- | --- | --- | --- | --- |
+| the slowest worker's restore, s | 0.5 | 0.5 | 0.6 | 0.6 |
+| lag at its first commit, s | 3.4 | 5.2 | 6.9 | 9.2 |
+| at its second | 4.4 | 6.5 | 8.5 | 10.7 |
+
+Lag was usual again 7 s after the last of these commits. A step also takes in any worker that has come back meanwhile, which then needs its own steps, so one series had seven generations.
+And the catching up brought verdicts against up to seven machines at once, which later had to return too. Three moves away that began with little lag and had no steps after them cost 3.3, 4.8 and 5.3 s.
+
+**The steps were a wrong guess.** On one computer a generation cost less lag than an ordinary interval, so four small ones looked free. Here they save about half a second of reading, and cost three generations.
+A return in one generation should cost about what a move away does. We have not measured that.
+
+After the machine's loss, the generation started 0.4 s after the verdict, and all had restored 0.8 s later. The first commit came 1.5 s after that, and the lag peaked at the second.
+After the zone's, the first commit came 1.9 s after the generation's start, where it had been 3.9. But lag stayed between 7 and 11 s for 16 s, while checkpoints were mostly quick. We have not found what held it.
+
+### A thousand producers
+
+A first run on the same machines had 1,020 producers. We stopped it after four minutes, and did not verify it. Eight machines were suspects within 30 s. The job had three new generations in that time, and reached a lag of 23 s.
+From then on, the coordinator saw a lag of 3 to 21 s with checkpoints that mostly took under a second, while the clients saw up to 150 s, and one of them 235. So records spent nearly all of that time before they were in the log.
+No broker was saturated: the busiest ran its thread for 35% of the time, and waited for a core for 22%. The clients used 75 to 90% of their processors, and their hosts withheld up to 46%.
+That points at the clients, but does not prove it, and does not explain the coordinator's lag. **The run shows nothing about the aim for many producers.**
