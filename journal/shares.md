@@ -33,7 +33,7 @@ A table already knows which patch has each of its values, and which values have 
 The program is the process's own, and a restored cluster has new processes. If a later snapshot or a compaction has changed the list, the page keeps its keys and its index, and reads all of its values.
 If it has lost a key, it is read whole. Nothing is kept after a panic, beyond the memory budget, or of types that can change without a mutable access.
 
-A worker that returns still has to read its share while all others wait, and it is often the slowest machine. So it takes a large share back two cells at a time. That gained on one computer, and [lost badly on separate machines](where-the-time-goes.md#why-planned-moves-still-cost-so-much).
+A worker that returns still has to read its share while all others wait, and it is often the slowest machine. So it could take a large share back two cells at a time. That is built but off, since [it lost on separate machines](where-the-time-goes.md#the-third-table).
 
 ## What it gains
 

@@ -21,6 +21,10 @@ const BUFFER_BYTES: u64 = 32 << 20;
 const BUDGET_PER_OUTPUT: u64 = 8;
 /// Less than this comes back quickly enough as records ask for it.
 const LEAST_READ_AHEAD_BYTES: usize = 16 << 20;
+/// Steps cut what a worker that returns must read at once to a quarter. They are off, since on separate machines each
+/// generation adds 1.5 to 2 s of lag whatever it reads. Turn them on once one adds less than the read that they save.
+/// See `journal/where-the-time-goes.md`.
+const RETURNS_IN_STEPS: bool = false;
 /// Reading and decoding this much takes about as long as the rest of a new generation's start.
 const LARGE_SHARE_BYTES: usize = 64 << 20;
 /// The pages may be idle, so this is the most that reading them ahead can add to a recovery.
@@ -72,7 +76,7 @@ impl Share {
     /// Whether a worker that took all of it over at once would keep the others waiting.
     pub(super) fn is_large(&self) -> bool {
         let (budget, usage) = (&self.context.budget, self.context.budget.usage());
-        usage.memory_bytes + usage.absent_bytes >= LARGE_SHARE_BYTES && budget.has_room_for_all()
+        RETURNS_IN_STEPS && usage.memory_bytes + usage.absent_bytes >= LARGE_SHARE_BYTES && budget.has_room_for_all()
             || planted("every-share-is-large")
     }
 
