@@ -211,8 +211,10 @@ The question for this run: with [kept state and borrowed keys](shares.md) and [s
 One computer could not say, since its producers and workers were short of CPU. Is every bill right?
 
 This is **one run** of `d4f832da` for 600 s, with the first table's method, the workload `skew` and the seed 9301. The interval was 500 ms from second 244 to 314. A worker's machine was destroyed at second 364, and its zone, with the coordinator, was cut off for good at 474.
-**One of the six clients never kept up.** Its lag grew by 7.6 s in every 10, so the cluster got about 3.5 million readings a second. It grew at that pace through every fault, and nearly so after the others had stopped, while the coordinator's lag came back to normal.
-So its records waited before the log, and not because the cluster was busy. We took no samples on the clients, and cannot say whether its machine, its link or Weir's producer was at fault. In the run before, the worst client was another machine.
+**One of the six clients never kept up.** Its lag grew by 7.6 s in every 10. It grew at that pace through every fault, and nearly so after the others had stopped, while the coordinator's lag came back to normal.
+So its records waited before the log, and not because the cluster was busy.
+That client had all five of the workload's hot meters, which we had overlooked: they add 1.7 million readings a second to the 4 million, and fall to the producers 10 to 14 of 30. With 1,020 producers they fall to the fifth client, which was the worst in that run.
+So each of its producers was asked for 476,000 readings a second, of which 343,000 were for one partition, and sent about a quarter. By that arithmetic the cluster got 3.9 million a second. Whether the producer or the partition sets that limit is not known.
 The lags below are those of the other five. **No aim was met.** The bills had not been verified when this was written.
 
 | worst lag, s | aim | second table | now |
@@ -256,4 +258,4 @@ After the zone's, the first commit came 1.9 s after the generation's start, wher
 A first run on the same machines had 1,020 producers. We stopped it after four minutes, and did not verify it. Eight machines were suspects within 30 s. The job had three new generations in that time, and reached a lag of 23 s.
 From then on, the coordinator saw a lag of 3 to 21 s with checkpoints that mostly took under a second, while the clients saw up to 150 s, and one of them 235. So records spent nearly all of that time before they were in the log.
 No broker was saturated: the busiest ran its thread for 35% of the time, and waited for a core for 22%. The clients used 75 to 90% of their processors, and their hosts withheld up to 46%.
-That points at the clients, but does not prove it, and does not explain the coordinator's lag. **The run shows nothing about the aim for many producers.**
+The worst one had the hot meters. The rest points at the clients, but does not prove it, and does not explain the coordinator's lag. **The run shows nothing about the aim for many producers.**
