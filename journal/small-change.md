@@ -5,7 +5,7 @@
 The priced run cost $1.083 for a billion readings, against an aim of $1.00, and [no single part](cost.md#the-price-with-1-s-checkpoints) was large any more.
 The kernel's counts for each pair of roles showed what the benchmark's purposes had hidden. Manifests are 1.75 MB a second between zones, which is about three quarters of "control", and the voters' own messages are 0.41 MB.
 
-**The figures below are weak.** Each is from one pair of runs at the same time, on 32 cores at a load of 100 to 200, and the newer build was only partly optimised. It therefore took more checkpoints, or fell behind. No full-size run of it finished, so the table has no measured price.
+**The figures below are weak.** Each is from one pair of runs at the same time, on 32 cores at a load of 100 to 200, and the newer build was only partly optimised. It therefore took more checkpoints, or fell behind. So the table has no measured price. [The whole](#the-whole) was measured on a quiet computer.
 
 ## What each change gains
 
@@ -18,6 +18,24 @@ The kernel's counts for each pair of roles showed what the benchmark's purposes 
 
 The zone changes each hour, so no store keeps more than its share for long. It is the last of a store's drawbacks in a placement, so it never costs a copy, nor picks a slow or full store.
 The price of the slower sweep is that dead objects, and a copy of the cluster, go unnoticed for up to an hour and a half once the bucket has a day of the ledger. That was nine minutes.
+
+## The whole
+
+These are three runs of `d4f832da`, which also has [packed manifests and more patient compaction](short-checkpoints.md), beside the [medians before](cost.md#the-price-with-1-s-checkpoints), from another seed and machine. [performance.md](../docs/performance.md#the-price-with-1-s-checkpoints) has the method.
+
+| bytes between zones for each reading | priced, before | priced | no bucket, before | no bucket |
+| --- | --- | --- | --- | --- |
+| relays | 4.3 | 4.3 | 4.3 | 4.3 |
+| the log's writes | 9.2 | 8.8 | 9.6 | 9.2 |
+| exchanges | 8.3 | 8.3; 8.4; 8.3 | 8.3 | 8.2; 8.2; 8.3 |
+| the workers' writes | 3.9 | 4.1; 4.0; 3.8 | 57.6 | 49.0; 48.5; 50.2 |
+| merges and queries | 0.1 | 0.1 | 21.1 | 18.0; 18.4; 17.7 |
+| control | 4.6 | 2.3 | 3.5 | 2.0 |
+| the ledger nodes' GETs, in all | 3,634 | 2,096; 2,239; 2,344 | | |
+| dollars for a billion | 1.083 | 1.003; 0.997; 0.999 | 3.38 | 3.10; 3.09; 3.12 |
+
+Over half of the priced run's gain is the manifests'. About $0.01 is the slower sweep's, which the benchmark works out and does not observe. Without that the run would miss $1.00.
+Workers still make 10 GETs a second, which is $0.01, and we have not found out why.
 
 ## The dictionaries
 
@@ -37,7 +55,7 @@ Moving dictionaries to the bucket would lower the benchmark's figure by $0.14 an
 ## Why workers wrote more without a bucket
 
 They went from 45.7 to 57.6 bytes a reading with 4 million meters. With a million they did not: 54.8 in a build like 0.3.0, and 50.9 in the newer one.
-Our guess is the compaction of pages. State now shares its extents with rows, so each looks sparse, and compaction begins only at 48 MiB of such bytes. That was not shown.
+Our guess is the compaction of pages. State now shares its extents with rows, so each looks sparse, and compaction begins only at 48 MiB of such bytes. More patient compaction has since taken back about 8 of the 12 bytes, together with other changes.
 
 ## Other traffic
 
