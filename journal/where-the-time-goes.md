@@ -215,7 +215,7 @@ This is **one run** of `d4f832da` for 600 s, with the first table's method, the 
 So its records waited before the log, and not because the cluster was busy.
 That client had all five of the workload's hot meters, which we had overlooked: they add 1.7 million readings a second to the 4 million, and fall to the producers 10 to 14 of 30. With 1,020 producers they fall to the fifth client, which was the worst in that run.
 So each of its producers was asked for 476,000 readings a second, of which 343,000 were for one partition, and sent about a quarter. By that arithmetic the cluster got 3.9 million a second. Whether the producer or the partition sets that limit is not known.
-The lags below are those of the other five. **No aim was met.** The bills had not been verified when this was written.
+The lags below are those of the other five. **No aim was met.** Five of the six parts of `weir verify` passed, each on 2.4 billion records and 7.7 million bills. The sixth, on the most starved client, had not ended when the machines were given back.
 
 | worst lag, s | aim | second table | now |
 | --- | --- | --- | --- |
