@@ -1,9 +1,11 @@
 """Real outside systems, as scripts/install-test-tools installs them. Each has a network namespace, as a machine has."""
+import json
 import os
 import shutil
 import signal
 import socket
 import subprocess
+import sys
 from contextlib import closing, suppress
 from pathlib import Path
 
@@ -167,3 +169,20 @@ class S3(Server):
 
     def kill(self):
         wait_until(lambda: not self.signal(signal.SIGKILL), 20, 0.02)
+
+
+class DistantS3(S3):
+    """One server for all machines, behind relay.py."""
+
+    def set_weather(self, **weather):
+        (draft := self.folder / "draft").write_text(json.dumps(weather))
+        draft.rename(self.folder / "weather")
+
+    def start(self):
+        self.set_weather()
+        server = [self.program, "--host", address(LOOPBACK), "--port", str(self.port + 1), *self.options[2:]]
+        holders = [os.getpid(), *(self.cluster.network.holders[it] for it in self.cluster.machines)]
+        relay = [sys.executable, Path(__file__).with_name("relay.py"), str(self.port), "weather", *(f"/proc/{it}/ns/net" for it in holders)]
+        with open(self.cluster.folder / "requests.txt", "a") as requests:
+            self.processes = [subprocess.Popen(server, stdout=subprocess.DEVNULL, cwd=self.folder),
+                              subprocess.Popen(relay, stdout=requests, cwd=self.folder)]

@@ -12,12 +12,14 @@ from .site import Site, wait_until
 from .steps import (
     BILLING_TOPICS,
     RECODED,
+    as_user,
     digest,
     go_on,
     job,
     look,
     note_epoch,
     recode,
+    renew_certificates,
     send,
     start,
     stop,
@@ -198,27 +200,17 @@ def prepare_secured(site: Site) -> None:
     site.found("--machines 3 --workers 2 --interval 500ms --secure")
     site.run("echo a-password-for-this-test-only >password")
     site.weir("user add clerk --rights read --password-file password")
-    log_in(site)
+    as_user(site, "clerk")
     send(site, BILLING_TOPICS, "first.tsv")
     site.settle(BILLING_TOPICS)
     stop(site)
 
 
-def log_in(site: Site) -> None:
-    password, authority = (site.folder / "password").read_text().strip(), "cluster/credentials/authority.pem"
-    login = {"PGUSER": "clerk", "PGPASSWORD": password, "PGSSLMODE": "verify-full", "PGSSLROOTCERT": authority}
-    settings = ["security.protocol=SASL_SSL", f"ssl.ca.location={authority}", "sasl.mechanism=SCRAM-SHA-256"]
-    settings += ["sasl.username=clerk", f"sasl.password={password}"]
-    site.environment |= login | {"KCAT": f"kcat -q -b 127.0.0.1:{site.first_port} -X " + " -X ".join(settings)}
-
-
 def resume_secured(site: Site) -> None:
-    # Machines' certificates last for two years.
-    unexpired = "openssl x509 -checkend 86400 -in cluster/credentials/m1/certificate.pem"
-    site.run(f"{unexpired} || weir credentials renew --dir cluster")
+    renew_certificates(site)
     interrupt_starts(site)
     start(site)
-    log_in(site)
+    as_user(site, "clerk")
     go_on(site, BILLING_TOPICS, BILLING_TABLES, "bills_changes")
     site.weir("verify")
 

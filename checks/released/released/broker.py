@@ -5,7 +5,7 @@ import time
 from collections.abc import Callable
 from typing import Any
 
-from checker.kafka import CREATE_TOPICS, Link, array, batch, pack, text
+from checker.kafka import CREATE_TOPICS, METADATA, Link, array, batch, pack, text, unsigned
 
 from .site import PATIENCE_S, PORTS_PER_MACHINE, Site, wait_until
 
@@ -45,11 +45,29 @@ def produce(site: Site, producer: int, sequence: int, topic: str = "readings") -
 def create_topic(site: Site, name: str, settings: dict[str, str]) -> None:
     configs = array([text(setting) + text(value) for setting, value in settings.items()])
     request = array([text(name) + pack("ihi", 2, -1, 0) + configs]) + pack("ib", 30_000, 0)
-    ask(site, lambda link: (link.manage(CREATE_TOPICS, 2, request), 0))
+    manage(site, CREATE_TOPICS, 2, request)
 
 
 def delete_topic(site: Site, name: str) -> None:
-    ask(site, lambda link: (link.manage(DELETE_TOPICS, 1, array([text(name)]) + pack("i", 30_000)), 0))
+    manage(site, DELETE_TOPICS, 1, array([text(name)]) + pack("i", 30_000))
+
+
+def manage(site: Site, key: int, version: int, request: bytes) -> None:
+    wait_until("the topic's change", lambda: code_of(site, lambda link: link.manage(key, version, request)) == 0)
+
+
+def topic_id(site: Site, name: str) -> str:
+    """It follows the name in the reply, and no broker's address looks like that name."""
+    compact = unsigned(len(name) + 1) + name.encode()
+
+    def describe(link: Any) -> tuple[int, int]:
+        reply = link.call(METADATA, 12, b"\0\2" + bytes(16) + compact + bytes(4)).data
+        before, _, after = reply.partition(compact)
+        return int.from_bytes(before[-2:]), int.from_bytes(after[:16])
+
+    found = ask(site, describe)
+    assert found, name
+    return f"{found:032x}"
 
 
 def code_of(site: Site, request: Callable[[Any], int]) -> int:

@@ -6,7 +6,7 @@ from collections.abc import Iterable
 
 from . import broker
 from .site import Site, wait_until
-from .steps import digest, go_on, job, look, recode, send, send_to, start, stop, write_input
+from .steps import digest, go_on, job, latest_in, look, recode, send, send_to, start, stop, write_input
 
 LOTS = "examples/lots"
 USAGE_TOPICS = ["events", "prices", "credits"]
@@ -243,8 +243,7 @@ def resume_replaying(site: Site) -> None:
     tables = ["customer, units FROM totals", "customer, units FROM slow", "log_partition, log_offset FROM rejects"]
     go_on(site, ["events"], tables, "totals_changes")
     assert site.seen[f"later: {tables[0]}"] == site.seen[f"later: {tables[1]}"]
-    latest = dict(line.split("\t") for line in site.run("$KCAT -C -e -Z -t news -f '%k\\t%s\\n'").splitlines())
-    site.note("the sink", "\n".join(sorted(latest.values())))
+    site.note("the sink", latest_in(site, "news"))
 
 
 def prepare_compacted(site: Site) -> None:

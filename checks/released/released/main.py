@@ -4,7 +4,6 @@ import argparse
 import difflib
 import json
 import shutil
-import subprocess
 import sys
 import tempfile
 from concurrent.futures import ThreadPoolExecutor
@@ -14,10 +13,11 @@ from .billing import NEXT_BILLING, recode_billing
 from .cases import CASES
 from .jobs import LOTS
 from .site import Site
+from .steps import accept_copy, archive_of, unpack
 
 # The catalog records where the job's program was, so a case is made from copies at a path that says nothing.
 PROGRAMS = Path("/tmp/weir-release")
-MADE_AT_ONCE = 4
+MADE_AT_ONCE = 8
 
 
 def main() -> None:
@@ -38,12 +38,9 @@ def main() -> None:
             open_stored(options.release, name, options.programs.resolve(), is_recoded, is_unasked)
 
 
-def archive_of(release: str, name: str) -> Path:
-    return Path(__file__).resolve().parents[1] / release / f"{name}.tar.xz"
-
-
 def make_all(release: str, names: list[str], programs: Path) -> None:
-    (PROGRAMS / "examples").mkdir(parents=True, exist_ok=True)
+    # This fails while another `make` uses them.
+    (PROGRAMS / "examples").mkdir(parents=True)
     try:
         for program in ("weir", "weir-stock", "weir-nexmark", NEXT_BILLING, LOTS):
             shutil.copy(programs / program, PROGRAMS / program)
@@ -71,12 +68,6 @@ def make(release: str, name: str) -> None:
     print(f"{name}: made", flush=True)
 
 
-def accept_copy(site: Site) -> None:
-    """Folders that were unpacked cannot show that they are the originals."""
-    if (site.folder / "cluster").exists():
-        site.weir("reincarnate --nothing-lost")
-
-
 def start_unasked(site: Site) -> None:
     """Without the operator's word the cluster must stay closed, through a restart too, and leave the bucket as it is."""
     site.start_s3()
@@ -91,9 +82,9 @@ def start_unasked(site: Site) -> None:
 
 
 def open_stored(release: str, name: str, programs: Path, is_recoded: bool, is_unasked: bool) -> None:
-    case, archive = CASES[name], archive_of(release, name)
+    case = CASES[name]
     with Site(case.ports, programs, release, has_later_build=True) as site:
-        subprocess.run(["tar", "--xattrs", "--no-same-owner", "-xf", archive, "-C", site.folder], check=True)
+        unpack(site, release, name)
         expected = json.loads((site.folder / "seen.json").read_text())
         if is_unasked:
             start_unasked(site)

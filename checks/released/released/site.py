@@ -88,12 +88,13 @@ class Site:
         config.write_text(re.sub(r"most_workers = \d+", "most_workers = 9", text))
         self.weir("up")
 
-    def settle(self, topics: list[str]) -> None:
+    def settle(self, topics: list[str], schema: str = "") -> None:
         """Waits until the ledger covers the whole log, and for the epochs in which windows then close."""
         asked = " ".join(f"-t {topic}:{partition}:-1" for topic in topics for partition in range(2))
         records = sum(int(line.split()[-1]) for line in self.run(f"$KCAT -Q {asked}").splitlines())
-        newest = "SELECT coalesce(max(epoch), 0) FROM epochs"
-        covered = f"SELECT sum(next_offset) FROM epoch_offsets WHERE epoch = ({newest})"
+        prefix = schema and f"{schema}."
+        newest = f"SELECT coalesce(max(epoch), 0) FROM {prefix}epochs"
+        covered = f"SELECT sum(next_offset) FROM {prefix}epoch_offsets WHERE epoch = ({newest})"
         wait_until("the job to cover the log", lambda: self.sql(covered) == str(records))
         epoch = int(self.sql(newest))
         wait_until("further epochs", lambda: int(self.sql(newest)) >= epoch + 4)

@@ -11,6 +11,20 @@ BILLING_TOPICS = ["readings", "contracts", "prices"]
 RECODED = b"\x82"
 
 
+def archive_of(release: str, name: str) -> Path:
+    return Path(__file__).resolve().parents[1] / release / f"{name}.tar.xz"
+
+
+def unpack(site: Site, release: str, name: str) -> None:
+    site.run(f"tar --xattrs --no-same-owner -xf '{archive_of(release, name)}'")
+
+
+def accept_copy(site: Site) -> None:
+    """Folders that were unpacked cannot show that they are the originals."""
+    if (site.folder / "cluster").exists():
+        site.weir("reincarnate --nothing-lost")
+
+
 def write_input(site: Site, parts: dict[str, Iterable[str]]) -> None:
     for name, lines in parts.items():
         (site.folder / name).write_text("".join(f"{line}\n" for line in lines))
@@ -68,6 +82,11 @@ def job(site: Site, program: str) -> str:
     return f"--job {site.programs / program}"
 
 
+def write_job(site: Site, statements: str) -> str:
+    (site.folder / "job.sql").write_text(statements)
+    return "--job job.sql"
+
+
 def start(site: Site, program: str = "weir") -> None:
     """An archive lacks the job's program, so `up` fails until today's is deployed. Billing of 0.1.0 needs no step."""
     if program != "weir" or not site.is_of_first_release:
@@ -76,13 +95,18 @@ def start(site: Site, program: str = "weir") -> None:
     site.weir("up")
 
 
-def with_dictionary(site: Site, pattern: str = "cluster/m1/store/*.extent") -> set[Path]:
-    """The files that begin with a recoded piece of the log, which names at least one part of a dictionary."""
+def with_dictionary(site: Site, pattern: str = "cluster/m1/store/*.extent", is_flush: bool = False) -> set[Path]:
+    """The files that begin with a recoded piece of the log, which names at least one part of a dictionary.
+
+    In a flush, that follows a note of producers' batches.
+    """
     found = set()
     for path in site.folder.glob(pattern):
         with suppress(FileNotFoundError, IsADirectoryError):
-            head = path.read_bytes()[16:18]
-            if head.startswith(RECODED) and head[1]:
+            content = path.read_bytes()
+            head = content[int.from_bytes(content[8:16]) * is_flush :][8:18]
+            # The job's state may have that byte by chance, but not after a size that begins with four zeros.
+            if not any(head[:4]) and head[8:9] == RECODED and head[9]:
                 found.add(path)
     return found
 
@@ -94,3 +118,32 @@ def recode(site: Site) -> None:
     wait_until("recoded log", lambda: with_dictionary(site) - before)
     site.run("sleep 2")
     site.weir("set recode_interval 1h")
+
+
+def as_user(site: Site, user: str) -> None:
+    password, authority = (site.folder / "password").read_text().strip(), "cluster/credentials/authority.pem"
+    login = {"PGUSER": user, "PGPASSWORD": password, "PGSSLMODE": "verify-full", "PGSSLROOTCERT": authority}
+    settings = ["security.protocol=SASL_SSL", f"ssl.ca.location={authority}", "sasl.mechanism=SCRAM-SHA-256"]
+    settings += [f"sasl.username={user}", f"sasl.password={password}"]
+    site.environment |= login | {"KCAT": f"kcat -q -b 127.0.0.1:{site.first_port} -X " + " -X ".join(settings)}
+
+
+def renew_certificates(site: Site) -> None:
+    """Those of machines last for two years."""
+    unexpired = "openssl x509 -checkend 86400 -in cluster/credentials/m1/certificate.pem"
+    site.run(f"{unexpired} || weir credentials renew --dir cluster")
+
+
+def error_of(site: Site, query: str) -> str:
+    """Its SQLSTATE, or nothing."""
+    return site.run(f'psql -Xq -v VERBOSITY=sqlstate -c "{query}" 2>&1 >/dev/null || true').strip()
+
+
+def has_answer(site: Site, view: str) -> bool:
+    return not error_of(site, f"SELECT * FROM {view}")
+
+
+def latest_in(site: Site, topic: str) -> str:
+    """The last value of each key."""
+    latest = dict(line.split("\t") for line in site.run(f"$KCAT -C -e -Z -t {topic} -f '%k\\t%s\\n'").splitlines())
+    return "\n".join(sorted(latest.values()))

@@ -4,12 +4,10 @@ import json
 
 from . import broker
 from .site import Site
-from .steps import digest, send_to, stop
+from .steps import digest, send_to, stop, write_job
 
-TOTALS = """
-CREATE SOURCE events (customer INT, units INT) WITH (topic = 'events');
-CREATE MATERIALIZED VIEW totals AS SELECT customer, sum(units) AS units FROM events GROUP BY 1;
-"""
+EVENTS = "CREATE SOURCE events (customer INT, units INT) WITH (topic = 'events');"
+TOTALS = EVENTS + "CREATE MATERIALIZED VIEW totals AS SELECT customer, sum(units) AS units FROM events GROUP BY 1;"
 FORMER_RECORDS = 20
 POLICY_VIOLATION = 44
 
@@ -43,7 +41,8 @@ def resume_remade(site: Site) -> None:
     site.note("the topic", digest(site, "$KCAT -C -e -t notes -f '%p %o %k %s\\n'"))
     commit = broker.code_of(site, lambda link: link.commit("readers", "notes", {0: FORMER_RECORDS}))
     site.note("a commit of the former topic's offset", str(commit))
-    refusal = broker.try_to_delete_records(site, "notes", 0, 1)
+    first = int(site.run("$KCAT -C -c 1 -t notes -p 0 -f %o"))
+    refusal = broker.try_to_delete_records(site, "notes", 0, first + 1)
     assert refusal == POLICY_VIOLATION, refusal
 
 
@@ -53,22 +52,21 @@ def use_prefix(site: Site, prefix: str) -> str:
     return "--connections s3.toml"
 
 
-def restore(site: Site, backup: str, prefix: str) -> None:
+def restore(site: Site, options: str) -> None:
     site.run("weir down --dir cluster && rm -r cluster")
-    site.weir(f"restore --from {backup} {use_prefix(site, prefix)}")
+    site.weir(f"restore {options}")
     site.move_to_own_ports()
 
 
 def prepare_restored(site: Site) -> None:
     """A cluster that has jumped, and left its original's bucket. Both have a backup, and the first records the jump."""
     site.start_s3()
-    (site.folder / "job.sql").write_text(TOTALS)
-    site.found(f"--machines 1 --workers 2 --interval 500ms --job job.sql {use_prefix(site, 'original')}")
+    site.found(f"--machines 1 --workers 2 --interval 500ms {write_job(site, TOTALS)} {use_prefix(site, 'original')}")
     broker.create_topic(site, "notes", {})
     send_to(site, "notes", 0, ["a\tfirst"])
     send_events(site, range(100))
     site.weir("backup --to original")
-    restore(site, "original", "restored")
+    restore(site, f"--from original {use_prefix(site, 'restored')}")
     send_events(site, range(100, 200))
     site.weir("epoch keep with-notes")
     broker.delete_topic(site, "notes")
@@ -89,7 +87,7 @@ def resume_restored(site: Site) -> None:
     newest = "SELECT max(epoch) FROM epochs"
     for backup in ("original", "restored"):
         before = int(site.sql(newest))
-        restore(site, backup, f"again-from-{backup}")
+        restore(site, f"--from {backup} --drill {use_prefix(site, f'again-from-{backup}')}")
         send_events(site, range(300, 400))
         site.note(f"the totals from {backup}", site.sql("SELECT customer, units FROM totals"))
         assert int(site.sql(newest)) > before

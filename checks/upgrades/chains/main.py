@@ -8,6 +8,7 @@ from pathlib import Path
 import psycopg
 
 from .cluster import Cluster
+from .jobs import FIRST, FIRST_TIMED
 from .story import Story
 
 
@@ -18,6 +19,7 @@ def main() -> None:
     parser.add_argument("--postgres", required=True, help="the URL of a database, which gets only temporary tables")
     parser.add_argument("--kafka", help="HOST:PORT of the only broker of an Apache Kafka, to read in place of the log")
     parser.add_argument("--steps", type=int, default=12)
+    parser.add_argument("--windows", action="store_true", help="give sources watermarks, and draw windows too")
     parser.add_argument("--after", type=Path, help="the program of an earlier release, which takes as many steps first")
     options = parser.parse_args()
     with (
@@ -26,7 +28,7 @@ def main() -> None:
     ):
         cluster = Cluster((options.after or options.weir).resolve(), Path(folder))
         try:
-            story = Story(options.seed, cluster, postgres, options.kafka)
+            story = Story(options.seed, cluster, postgres, options.kafka, FIRST_TIMED if options.windows else FIRST)
             story.run(options.steps, options.after and options.weir.resolve())
         finally:
             cluster.weir("down")

@@ -1,17 +1,20 @@
 """Compares every epoch with what PostgreSQL makes of the records that the epoch covers."""
 
+import re
 from collections import Counter
 from collections.abc import Iterable, Iterator
 from dataclasses import dataclass
+from datetime import UTC, datetime
 from decimal import Decimal
 
 import psycopg
 
 from .cluster import Connection
-from .jobs import TOTALS, Job, Source, topic_of
+from .jobs import TOTALS, Job, Source, View, topic_of
 from .topics import PARTITIONS, Record, Topic
 
 CATCHING_UP, NO_SUCH_TABLE = "55000", "42P01"
+TUMBLED = r"(SELECT *, date_bin(\2, t, 'epoch') + \2 AS window_end FROM \1) tumbled"
 Row = tuple[Decimal | None, ...]
 # Rows, or the code of an error.
 Answer = Counter[Row] | str
@@ -74,31 +77,65 @@ def records_of(source: Source, topic: Topic, ends: tuple[int, ...]) -> Iterator[
         yield from ((partition, offset, it) for offset, it in records if it.number not in (source.lacks or ()))
 
 
-def rows_of(name: str, source: Source, topic: Topic, ends: tuple[int, ...]) -> list[tuple[int, int, float]]:
-    records = [record for *_, record in records_of(source, topic, ends) if fits(record, name, source)]
+def verdicts(name: str, source: Source, topic: Topic, ends: tuple[int, ...]) -> Iterator[tuple[int, int, Record, bool]]:
+    """Also whether the source accepts it. No partition is ever idle or added, so lateness goes by a record's own."""
+    newest: dict[int, int] = {}
+    for partition, offset, record in records_of(source, topic, ends):
+        is_late = source.delay is not None and record.time < newest.get(partition, 0) - source.delay
+        if is_accepted := fits(record, name, source) and not is_late:
+            newest[partition] = max(record.time, newest.get(partition, 0))
+        yield partition, offset, record, is_accepted
+
+
+def watermark_of(name: str, source: Source, topic: Topic, ends: tuple[int, ...]) -> int:
+    """It is before all records while a partition has none."""
+    accepted = [(at, record.time) for at, _, record, is_accepted in verdicts(name, source, topic, ends) if is_accepted]
+    newest = (max((time for at, time in accepted if at == partition), default=0) for partition in range(PARTITIONS))
+    return min(newest) - (source.delay or 0)
+
+
+def rows_of(name: str, source: Source, topic: Topic, ends: tuple[int, ...]) -> list[tuple[object, ...]]:
+    records = [record for *_, record, is_accepted in verdicts(name, source, topic, ends) if is_accepted]
     if topic_of(name) == "plans":
         records = list({it.key: it for it in sorted(records, key=lambda it: it.number)}.values())
-    rows = [(it.key, *it.value) for it in records if it.value]
+    rows: list[tuple[object, ...]] = [
+        (it.key, *it.value, None, *[datetime.fromtimestamp(it.time, UTC)] * bool(source.delay))
+        for it in records
+        if it.value
+    ]
     # All records of an id are alike.
     return list(set(rows)) if source.drops_repeats else rows
+
+
+def create_view(postgres: Connection, name: str, view: View, release: Release, offsets: Offsets) -> Answer:
+    """A view has no answer if one of its rows fails, even in a window that is still open."""
+    query = re.sub(r"TUMBLE\((\w+), t, (.*?)\)", TUMBLED, view.select())
+    whole = answer(postgres, f"SELECT k, a, b FROM ({query}) q")
+    if view.query.closed_if:
+        (source,) = view.sources
+        watermark = watermark_of(source, release.job.sources[source], release.topics[source], offsets[source])
+        query += f" WHERE w {view.query.closed_if} to_timestamp({watermark})"
+    postgres.execute(f"CREATE TEMP VIEW {name} AS {query}")
+    return (
+        whole if isinstance(whole, str) or not view.query.closed_if else answer(postgres, f"SELECT k, a, b FROM {name}")
+    )
 
 
 def right_answers(postgres: Connection, release: Release, offsets: Offsets) -> dict[str, Answer]:
     postgres.execute("DISCARD TEMP")
     for name, source in release.job.sources.items():
         postgres.execute(f"CREATE TEMP TABLE {name} ({source.columns(name)})")
-        with postgres.cursor().copy(f"COPY {name} (k, id, n) FROM STDIN") as copy:
+        with postgres.cursor().copy(f"COPY {name} FROM STDIN") as copy:
             for row in rows_of(name, source, release.topics[name], offsets[name]):
                 copy.write_row(row)
     if "events" in release.job.sources:
-        postgres.execute(f"CREATE TEMP VIEW totals AS {TOTALS}")
+        postgres.execute(f"CREATE TEMP VIEW totals AS {TOTALS.format(events='events')}")
     answers: dict[str, Answer] = {}
     for name, view in release.job.in_order():
         if view.base and isinstance(answers[view.base], str):
             answers[name] = answers[view.base]
             continue
-        postgres.execute(f"CREATE TEMP VIEW {name} AS {view.select()}")
-        answers[name] = answer(postgres, f"SELECT k, a, b FROM {name}")
+        answers[name] = create_view(postgres, name, view, release, offsets)
     return answers
 
 
@@ -139,8 +176,8 @@ def judge_rejects(ledger: Connection, releases: list[Release]) -> Iterator[str]:
             ((topic.name, partition, offset), source, topic)
             for name, source in release.job.sources.items()
             for topic in [release.topics[name]]
-            for partition, offset, record in records_of(source, topic, topic.ends())
-            if not fits(record, name, source)
+            for partition, offset, _, is_accepted in verdicts(name, source, topic, topic.ends())
+            if not is_accepted
         }
 
     listed = Counter(ledger.execute("SELECT topic, log_partition, log_offset FROM rejects"))

@@ -3,7 +3,7 @@
 import re
 from dataclasses import replace
 
-from .jobs import Job, topic_of
+from .jobs import RENAMED, TERMS, Job, Source, topic_of
 from .topics import Topic
 
 
@@ -19,6 +19,9 @@ def needs_the_log(job: Job, last: Job) -> bool:
 
     def is_served(name: str) -> bool:
         view = job.views[name]
+        # Freed rows come from their view's table, which lacks some while the view has no answer.
+        if view.query.is_timed and view.term == TERMS[-1]:
+            return False
         # An unchanged reader keeps its own groups, and any other needs the index.
         if view.reads_totals and not (job.has_index and last.has_index):
             return last.views.get(name) == view and not view.base and job.meaning(name) == last.meaning(name)
@@ -30,6 +33,22 @@ def needs_the_log(job: Job, last: Job) -> bool:
     return not (has_sources and job.has_index <= last.has_index and all(map(is_served, job.views)))
 
 
+def judged_again(job: Job, last: Job, has_sink: bool) -> set[str]:
+    """The sources of the `last` job that have watermarks, and whose place another source of their topic takes."""
+
+    def replaced(old: set[tuple[str, Source]], new: set[tuple[str, Source]]) -> set[tuple[str, Source]]:
+        return {it for it in old - new if any(topic == it[0] for topic, _ in new - old)}
+
+    def all_of(job: Job) -> set[tuple[str, Source]]:
+        return {(topic_of(name), source) for name, source in job.sources.items()}
+
+    pairs = [(name, name) for name in last.views.keys() & job.views.keys()] + [(last.sunk, job.sunk)] * has_sink
+    gone = replaced(all_of(last), all_of(job)).union(
+        *(replaced(last.sources_of(a), job.sources_of(b)) for a, b in pairs)
+    )
+    return {name for name, source in last.sources.items() if source.delay and (topic_of(name), source) in gone}
+
+
 def follow_advice(job: Job, refusal: str, topics: dict[str, Topic], version: int) -> Job | None:
     """The job with the statement that `refusal` prints. A source takes the place of the one that it was made from."""
     if "`CREATE INDEX ON totals;`" in refusal:
@@ -37,7 +56,8 @@ def follow_advice(job: Job, refusal: str, topics: dict[str, Topic], version: int
     advice = re.search(r"`CREATE SOURCE recent_(\w+) (.*?);`", refusal)
     if not advice:
         return None
-    name, source = advice[1], job.sources[advice[1]]
+    name = advice[1].removesuffix(RENAMED)
+    source = job.sources[name]
     if offsets := re.search(r"start_offsets = '(.*?)'", advice[2]):
         source = replace(source, start=tuple(int(it.split(":")[1]) for it in offsets[1].split(",")))
     if "compacted = 'allow'" in advice[2]:

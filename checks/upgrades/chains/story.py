@@ -14,12 +14,12 @@ from .cluster import Cluster, Connection, wait_until
 from .jobs import Job, Meaning, topic_of
 from .oracle import CATCHING_UP, Release, answer, covered, judge_epochs, judge_rejects
 from .readers import Follower, read_sink
-from .refusals import follow_advice, has_lost, needs_the_log
+from .refusals import follow_advice, has_lost, judged_again, needs_the_log
 from .topics import PARTITIONS, Topic
 
 
 class Story:
-    def __init__(self, seed: int, cluster: Cluster, postgres: Connection, kafka: str | None) -> None:
+    def __init__(self, seed: int, cluster: Cluster, postgres: Connection, kafka: str | None, first: Job) -> None:
         self.chance, self.cluster, self.postgres, self.kafka = Random(seed), cluster, postgres, kafka
         self.prefix = f"{cluster.folder.name}-" if kafka else ""
         # Apache Kafka does not know the order of two partitions.
@@ -37,7 +37,7 @@ class Story:
         # The staged upgrades that were cancelled.
         self.cancelled: list[Release] = []
 
-        self.write(jobs.FIRST, 0)
+        self.write(first, 0)
         options = f"--job job.sql --machines 1 --workers 2 --interval 300ms --partitions {PARTITIONS}".split()
         if kafka:
             self.topics = {name: Topic(kafka, self.prefix + name) for name in jobs.TOPICS}
@@ -46,7 +46,7 @@ class Story:
         else:
             cluster.start(*options)
             self.topics = {name: Topic(cluster.log, name) for name in jobs.TOPICS}
-        self.releases = [Release(jobs.FIRST, {name: self.topics[name] for name in jobs.FIRST.sources}, {})]
+        self.releases = [Release(first, {name: self.topics[name] for name in first.sources}, {})]
         self.follower = Follower(cluster, self.seen)
 
     def write(self, job: Job, number: int) -> str:
@@ -150,8 +150,11 @@ class Story:
         command = ["upgrade", "--job", "job.sql", *(f"--drop={name}" for name in drops | views)]
         done, is_cancelled = self.run_and_perhaps_cancel(command)
         fails = "The old views still serve" in done.stderr
+        rejudged = {f"lateness of {last.job.name_of(it)}" for it in judged_again(job, last.job, not self.kafka)}
         if done.returncode == 0 or is_cancelled or fails:
             print(f"job {number} drops {sorted(drops)}:\n{text}")
+            if rejudged and not rejudged & drops:
+                self.findings.append(f"unasked change: job {number} was accepted without dropping {sorted(rejudged)}")
             backlogs = {name: topic.ends() for name, topic in topics.items() if name not in last.topics}
             is_staged = "The old views serve" in done.stdout and not fails
             release = Release(job, topics, backlogs, self.excuse(job, drops), is_staged)
@@ -172,6 +175,10 @@ class Story:
         drop, kind, name = asked.groups() if asked and asked[1] not in drops else ("", "", "")
         if kind == "former" and self.last_read(name) is not self.topics[name]:
             self.upgrade(job, drops | {drop}, accepts_losses)
+        elif drop in rejudged:
+            self.seen["refusals for lateness"] += 1
+            if accepts_losses:
+                self.upgrade(job, drops | {drop}, accepts_losses)
         elif self.is_strict and self.may_be_refused(job, done.stderr):
             advised = follow_advice(job, done.stderr, self.topics, number)
             if advised == job:

@@ -20,6 +20,7 @@ ALREADY_EXISTS, NOT_CONTROLLER = 36, 41
 PAUSE_S = 0.03
 # The log keeps 32 times apart, and kcat may make two batches of what it is given.
 FEW_SENDS = 16
+JITTERS_S = (0, 0, 0, 0, 8, -2, -5, -12, -40)
 NUMBERS = itertools.count()
 
 
@@ -31,8 +32,15 @@ class Record:
     # An id and a number, unless it is a deletion.
     value: tuple[int, float] | None
 
+    @property
+    def time(self) -> int:
+        """In seconds since 1970. It rises with the id, but for a jitter that makes some records late."""
+        number = self.value[0] if self.value else 0
+        return 1000 + number + Random(number).choice(JITTERS_S)
+
     def line(self) -> str:
-        value = json.dumps({"k": self.key, "id": self.value[0], "n": self.value[1]}) if self.value else ""
+        fields = self.value and {"k": self.key, "id": self.value[0], "n": self.value[1], "t": self.time}
+        value = json.dumps(fields) if fields else ""
         return f"{json.dumps({'k': self.key})}|{value}\n"
 
 

@@ -4,6 +4,7 @@ import json
 import signal
 import subprocess
 import time
+from collections.abc import Sequence
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
 from random import Random
@@ -50,12 +51,12 @@ class Follower:
         self.process.wait()
 
 
-def verify(world: Any, place: str) -> dict[str, Any]:
-    start, line = now(), [world.cluster.program, "restore", "--check", "--json", "--from", place]
+def verify(world: Any, place: str, at: Sequence[str] = ()) -> dict[str, Any]:
+    start, line = now(), [world.cluster.program, "restore", "--check", "--json", "--from", place, *at]
     done = subprocess.run(line, capture_output=True, text=True, cwd=world.cluster.folder, check=False)
     expect("P119", f"the place is whole: {done.stderr}", done.returncode, 0)
     summary: dict[str, Any] = json.loads(done.stdout)
-    note("backup-checked", to=place, start=start, **summary)
+    note("backup-checked", to=" ".join([place, *at]), start=start, **summary)
     return summary
 
 
@@ -81,12 +82,12 @@ def follow_under_faults(world: Any, place: str) -> Follower:
     return follower
 
 
-def replace(world: Any, place: str, size: int, follower: Follower | None = None) -> None:
+def replace(world: Any, place: str, size: int, follower: Follower | None = None, at: Sequence[str] = ()) -> Any:
     """Destroys all machines and any bucket's objects, and restores `size`. With no follower, the backup is final."""
     cluster = world.cluster
 
     def fill(machine: str) -> str:
-        options = ["--from", place, *["--take-over"] * bool(follower and cluster.servers)]
+        options = ["--from", place, *at, *["--take-over"] * bool(follower and cluster.servers)]
         return str(cluster.must("restore", "--name", machine, "--dir", cluster.disk(machine), *options))
 
     with f.fault(world, f"destroyed, and restored on {size}", cluster.founders, "P120", away=True):
@@ -97,7 +98,7 @@ def replace(world: Any, place: str, size: int, follower: Follower | None = None)
             f.swap_disk(world, machine)
         for path in (path for bucket in cluster.servers for path in bucket.objects()):
             path.unlink()
-        summary = verify(world, place)
+        summary = verify(world, place, at)
         cluster.supervisors.clear()
         cluster.machines = cluster.founders[:size]
         hosts = ",".join(f"{address(it)}@{cluster.zones[it]}" for it in cluster.machines)
@@ -116,6 +117,7 @@ def replace(world: Any, place: str, size: int, follower: Follower | None = None)
             cluster.start(machine)
     outside.goes_on(world, "P120", f"after a restore on {size} machines")
     expect("P120", "the restored cluster is whole", world.await_whole(), True)
+    return summary
 
 
 def close(world: Any, place: str) -> None:

@@ -80,6 +80,16 @@ def rejects(world, partition):
         return [offset for offset, in link.execute(query, [TOPIC, partition])]
 
 
+def end_offset(world, partition):
+    return on_any_broker(world, world.random, "reader", lambda link: link.offsets({TOPIC: partition + 1}).get(f"{TOPIC}/{partition}"))
+
+
 def expect_read(world, partition):
-    is_read = wait_until(lambda: rejects(world, partition) == list(range(RECORDS)), 60)
-    expect("P33", f"each record of the new partition {partition} is rejected once, within 60 s", is_read, True)
+    """The workload may write there too. This early in a run, it sends only prices that must be rejected."""
+    def is_read():
+        seen.update(rejects=rejects(world, partition), end=end_offset(world, partition))
+        return seen["rejects"] == list(range(max(RECORDS, seen["end"] or 0)))
+
+    seen = {}
+    expect("P33", f"each record of the new partition {partition} is rejected once, within 60 s", wait_until(is_read, 60), True)
+    note("new-partition", partition=partition, **seen)

@@ -7,10 +7,10 @@ from typing import Any
 import psycopg
 
 from .. import faults as f
-from ..clients import ledger, views
+from ..clients import ledger, views, windows
 from ..history import expect, note, wait_until
-from . import outside
-from .changes import any_blow, rescale
+from . import event_time, outside
+from .changes import any_blow, rescale, struck
 from .within import COMMIT_GAP, freeze_at, imposed
 
 
@@ -70,3 +70,23 @@ def strike(world: Any) -> None:
     with imposed(world, "all clocks ten days ahead", machines, "P152", clock_s=864_000):
         world.hold(15)
     world.hold(5)
+
+
+def with_windows(world: Any) -> None:
+    """An upgrade whose view fails stays staged through faults, and is cancelled. The next one reads freed windows again."""
+    cluster = world.cluster
+    for name, text in (("failing.sql", windows.FAILING), ("last.sql", windows.LAST)):
+        (cluster.folder / name).write_text(text)
+    event_time.given_up(world)
+    world.await_whole()
+    code, said = cluster.command("upgrade", "--job", "failing.sql")
+    expect("P181", "an upgrade whose view fails", [code, "division by zero" in said, is_staged(world)], [1, True, True])
+    for _ in range(3):
+        outside.blow(world)
+        outside.goes_on(world, "P181", "while an upgrade is staged")
+    rescale(world, 3)
+    struck(world, ["upgrade", "--cancel"], lambda: not is_staged(world), 2)
+    outside.goes_on(world, "P181", "after an upgrade was cancelled")
+    note("last-upgrade")
+    struck(world, ["upgrade", "--job", "last.sql"], lambda: not is_staged(world), 4)
+    event_time.strike(world)
