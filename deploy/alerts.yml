@@ -21,6 +21,23 @@ groups:
           summary: The job falls behind by {{ $value | humanizePercentage }} of the time that passes.
           runbook: docs/runbook.md#late-bills
 
+      - alert: WeirViewFails
+        expr: max by (job) (weir_failing_views) > 0
+        for: 1m
+        labels: { severity: page }
+        annotations:
+          summary: "{{ $value }} views have no answer, and their sinks get nothing."
+          runbook: docs/runbook.md#producers-consumers-and-readers
+
+      # Allow for the time that an added job takes to start, or to backfill a new view.
+      - alert: WeirAddedJobDoesNotRun
+        expr: max by (job) (weir_jobs_not_running) > 0
+        for: 15m
+        labels: { severity: ticket }
+        annotations:
+          summary: "{{ $value }} added jobs have stopped, or have views without an answer."
+          runbook: docs/runbook.md#producers-consumers-and-readers
+
       - alert: WeirTransactionIsStuck
         expr: max by (job) (weir_precommitted_age_seconds) > 60
         for: 1m

@@ -6,10 +6,11 @@ mod decode;
 mod gap_list;
 mod gaps;
 mod kept;
+mod stretches;
 mod throttle;
 mod topic;
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::BTreeMap;
 use std::marker::PhantomData;
 use std::ops::Range;
 use std::pin::pin;
@@ -19,12 +20,13 @@ use std::time::Duration;
 
 use anyhow::Context as _;
 use futures::FutureExt;
-use futures::future::{self, LocalBoxFuture};
+use futures::future;
 use serde::de::DeserializeOwned;
 use weir_catalog::sessions::{ListSessions, Role};
 use weir_engine::{Appended, Arrival, Environment, Pipeline, Reader, Rejected, Source, Stream, Timed, Watermarks};
-use weir_kafka::{Batch, Client, Consumer, ConsumerSettings, Progress, TopicPartition};
+use weir_kafka::{Batch, Client, Consumer, ConsumerSettings, Fetched, Progress, TopicPartition};
 use weir_runtime::Moment;
+use weir_runtime::faults::planted;
 
 pub use weir_kafka::UNREADABLE;
 
@@ -35,6 +37,7 @@ pub use self::decode::{Decoder, Origin, Rows};
 use self::gaps::Gaps;
 #[doc(hidden)]
 pub use self::kept::{Kept, Replay};
+use self::stretches::{Stretch, Stretches};
 use self::throttle::Throttle;
 pub use self::topic::Topic;
 
@@ -283,15 +286,16 @@ impl<Decode: Decoder> Topic<Decode> {
         offsets: BTreeMap<u32, i64>,
         gaps: Option<Gaps>,
     ) -> TopicReader<Decode> {
+        let append_time = if self.has_sound_times() { built_in_append_time } else { Batch::append_time };
         TopicReader {
             consumer: Consumer::new(&self.client, settings, self.locate(&offsets)),
             batches: BatchDecoder::default(),
-            stretch: None,
+            stretches: Stretches::new(append_time),
             gaps,
             latest_read: (0, Vec::new()),
             latest_batches: Vec::new(),
             offsets: offsets.into_iter().collect(),
-            append_time: if self.has_sound_times() { built_in_append_time } else { Batch::append_time },
+            append_time,
             clock_errors: self.catalog.as_ref().map(|meta| KnownErrors::new(meta, &self.name)),
             throttle: self.read_rate.clone().map(|(host, rate)| Throttle::new(host, rate)),
             decode: self.decode.clone(),
@@ -303,7 +307,7 @@ impl<Decode: Decoder> Topic<Decode> {
 pub struct TopicReader<Decode> {
     consumer: Consumer,
     batches: BatchDecoder,
-    stretch: Option<Stretch>,
+    stretches: Stretches,
     gaps: Option<Gaps>,
     /// The place in `offsets` of the partition that was read last, and the offset of each record that it gave.
     latest_read: (usize, Vec<i64>),
@@ -322,36 +326,18 @@ fn built_in_append_time(batch: &Batch) -> Option<i64> {
     Some(batch.max_timestamp())
 }
 
-/// What has been fetched of one partition, and not yet yielded.
-struct Stretch {
-    index: usize,
-    batches: VecDeque<Batch>,
-    /// Whether the first of them is open in the reader.
-    is_begun: bool,
-    end: i64,
-    /// If it has gaps, nothing of it is yielded before this has found them harmless.
-    doubt: Option<LocalBoxFuture<'static, anyhow::Result<()>>>,
-}
-
 /// Small batches are read several at a time, until either is reached. Large ones take several reads.
 const ENOUGH_RECORDS: usize = 512;
 const ENOUGH_WORK: usize = 256 << 10;
 
 impl<T, Decode: Decoder<Output = T>> Reader<T> for TopicReader<Decode> {
     fn poll_read(&mut self, task: &mut Context<'_>, records: &mut Vec<T>) -> Poll<anyhow::Result<()>> {
-        let mut stretch = match self.stretch.take() {
+        let mut stretch = match self.stretches.pop() {
             Some(stretch) => stretch,
             None => {
-                ready!(self.throttle.as_mut().map_or(Poll::Ready(()), |throttle| throttle.poll(task)));
+                ready!(self.poll_throttle(task));
                 let fetched = ready!(pin!(self.consumer.next()).poll(task))?;
-                self.throttle.iter_mut().for_each(|throttle| throttle.charge(&fetched.batches));
-                Stretch {
-                    doubt: self.gaps.as_ref().and_then(|gaps| gaps.check(self.offsets[fetched.index].0, &fetched)),
-                    index: fetched.index,
-                    batches: fetched.batches.into(),
-                    is_begun: false,
-                    end: fetched.next_offset,
-                }
+                self.admit(fetched)
             }
         };
         if let Some(verdict) = stretch.doubt.as_mut().map(|doubt| doubt.as_mut().poll(task)) {
@@ -360,7 +346,7 @@ impl<T, Decode: Decoder<Output = T>> Reader<T> for TopicReader<Decode> {
                     outcome.as_ref().err().map(|error| future::err(anyhow::anyhow!("{error}")).boxed_local());
             }
             if stretch.doubt.is_some() {
-                self.stretch = Some(stretch);
+                self.stretches.push(stretch);
                 return verdict;
             }
         }
@@ -397,7 +383,8 @@ impl<T, Decode: Decoder<Output = T>> Reader<T> for TopicReader<Decode> {
         if stretch.batches.is_empty() {
             *next_offset = stretch.end;
         } else {
-            self.stretch = Some(stretch);
+            self.stretches.push(stretch);
+            self.take_in_others(task);
         }
         Poll::Ready(Ok(()))
     }
@@ -448,8 +435,8 @@ impl<T, Decode: Decoder<Output = T>> Reader<T> for TopicReader<Decode> {
     }
 
     fn backlog(&self) -> Option<u64> {
-        let in_hand = self.stretch.as_ref().map_or(0, |stretch| stretch.end - self.offsets[stretch.index].1);
-        Some(self.consumer.backlog()? + in_hand.max(0) as u64)
+        let in_hand = self.stretches.iter().map(|stretch| (stretch.end - self.offsets[stretch.index].1).max(0) as u64);
+        Some(self.consumer.backlog()? + in_hand.sum::<u64>())
     }
 
     fn unanswered(&self) -> Vec<(u32, i64)> {
@@ -467,6 +454,31 @@ impl<T, Decode: Decoder<Output = T>> Reader<T> for TopicReader<Decode> {
 }
 
 impl<Decode> TopicReader<Decode> {
+    /// Lets other partitions have their turns beside a stretch that takes several reads.
+    fn take_in_others(&mut self, task: &mut Context<'_>) {
+        if self.poll_throttle(task).is_ready() && !planted("reader-finishes-each-fetch-first") {
+            for fetched in self.consumer.take_beside(self.stretches.iter().map(|it| it.index).collect()) {
+                let stretch = self.admit(fetched);
+                self.stretches.push(stretch);
+            }
+        }
+    }
+
+    fn poll_throttle(&mut self, task: &mut Context<'_>) -> Poll<()> {
+        self.throttle.as_mut().map_or(Poll::Ready(()), |throttle| throttle.poll(task))
+    }
+
+    fn admit(&mut self, fetched: Fetched) -> Stretch {
+        self.throttle.iter_mut().for_each(|throttle| throttle.charge(&fetched.batches));
+        Stretch {
+            doubt: self.gaps.as_ref().and_then(|gaps| gaps.check(self.offsets[fetched.index].0, &fetched)),
+            index: fetched.index,
+            batches: fetched.batches.into(),
+            is_begun: false,
+            end: fetched.next_offset,
+        }
+    }
+
     fn index_of(&self, partition: u32) -> Option<usize> {
         self.offsets.binary_search_by_key(&partition, |&(number, _)| number).ok()
     }

@@ -28,6 +28,9 @@ pub const PLAN_VARIABLE: &str = "WEIR_PLAN";
 
 const NO_WRAPPER: &str = "Its digest would not cover the job's code: give the job's own program";
 
+/// What is wrong with a program whose build [is obsolete](Versions::is_obsolete).
+pub const OBSOLETE: &str = "the job's program was built with Weir 0.2.0, and cannot run beside this release";
+
 /// Changes whenever a file does.
 pub type Stamp = (u64, u64, i64, i64, u64);
 
@@ -168,6 +171,7 @@ pub fn version() -> &'static str {
 /// Fails unless a `program` shares a version with those that a `cluster` speaks. One of the first release names none.
 pub fn check_fit(program: Option<Versions>, cluster: Versions) -> anyhow::Result<()> {
     let advice = match program {
+        Some(program) if program.is_obsolete() => anyhow::bail!(OBSOLETE),
         Some(program) if program.overlap(cluster) => return Ok(()),
         Some(program) if program.oldest > cluster.newest => "Upgrade Weir first, and run `weir raise-version`",
         _ => "Build the job again with this release of Weir",

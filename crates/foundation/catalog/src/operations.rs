@@ -460,6 +460,7 @@ queries! {
     jobs::ListJobs = 1100 since 3,
     jobs::ListAddedPrograms = 1101 since 3,
     job::CurrentRelease = 1102 since 3,
+    log::ReadHeldInputs = 1103 since 4,
 
     // Objects.
     extents::DeadObjects = 36,

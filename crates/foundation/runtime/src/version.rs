@@ -5,15 +5,15 @@
 //!
 //! To change a format that has been released, first raise [`ClusterVersion::NEWEST`], once in each release. Then:
 //!
-//! | what is new | how it waits for version 3 |
+//! | what is new | how it waits for version 4 |
 //! | --- | --- |
-//! | a command or a query | `log::Merge = 70 since 3` in the catalog's list. Send it only if `Meta::version` allows |
+//! | a command or a query | `log::Merge = 70 since 4` in the catalog's list. Send it only if `Meta::version` allows |
 //! | a field of a command or of the catalog | `#[serde(default)]`. Applying ignores it, and leaves it at its default, while `catalog.plan.version` is lower |
 //! | a field of a reply or a message | `#[serde(default)]`. Older builds skip it |
 //! | a variant, or a file's format | readers know it at once. Writers use it only if `Meta::version` allows |
 //!
-//! A job's program may stay on an older build for as long as the ranges overlap. So a reply to what it asks gains no
-//! variant: add another command instead.
+//! A job's program may stay on an older build, back to [`ClusterVersion::OLDEST_PEER`]. So a reply to what it asks gains
+//! no variant: add another command instead.
 //!
 //! [`ClusterVersion::REHEARSAL`] has one of each kind, and so is the example to follow.
 
@@ -33,12 +33,16 @@ impl ClusterVersion {
     pub const FIRST: ClusterVersion = ClusterVersion(1);
     /// That of 0.3.0.
     pub const SECOND: ClusterVersion = ClusterVersion(2);
-    /// That of 0.4.0.
+    /// That of commit `2c403a07`, which counts as a release.
     pub const THIRD: ClusterVersion = ClusterVersion(3);
+    /// That of 0.4.0.
+    pub const FOURTH: ClusterVersion = ClusterVersion(4);
     /// The oldest at which this source runs. Raising it also shuts out the jobs' programs of earlier versions.
     pub const OLDEST: ClusterVersion = ClusterVersion(1);
+    /// That of the oldest release whose machines, or whose jobs' programs, can run beside this source.
+    pub const OLDEST_PEER: ClusterVersion = ClusterVersion::SECOND;
     /// The newest.
-    pub const NEWEST: ClusterVersion = ClusterVersion::THIRD;
+    pub const NEWEST: ClusterVersion = ClusterVersion::FOURTH;
     /// Stands for the next release in tests. It has a command, a message and a format of the log's index that no
     /// ordinary build can read. See `journal/cluster-version.md`.
     pub const REHEARSAL: ClusterVersion = ClusterVersion(1000);
@@ -66,7 +70,7 @@ pub struct Versions {
     pub newest: ClusterVersion,
 }
 
-/// A test makes a later build by changing this digit in a copy of the program. No option or variable does so.
+/// A test makes a later or an earlier build by changing this digit in a copy of the program. No option or variable does so.
 static STAMP: [u8; 19] = *b"weir-releases-on: 0";
 
 impl Versions {
@@ -82,6 +86,8 @@ impl Versions {
         crate::faults::versions().unwrap_or(match black_box(&STAMP).last() {
             Some(b'1') => Versions::NEXT,
             Some(b'2') => Versions::DISTANT,
+            Some(b'a') => Versions { newest: ClusterVersion::FIRST, ..Versions::SOURCE },
+            Some(b'b') => Versions { newest: ClusterVersion::SECOND, ..Versions::SOURCE },
             _ => Versions::SOURCE,
         })
     }
@@ -89,6 +95,11 @@ impl Versions {
     /// Those of which a job's program must have one, in a cluster at version `cluster`.
     pub fn of_programs_at(cluster: ClusterVersion) -> Versions {
         Versions { oldest: cluster.oldest_of_programs().max(Versions::own().oldest), newest: cluster }
+    }
+
+    /// Whether no process of this build may run beside the present one. What it has stored still opens.
+    pub fn is_obsolete(self) -> bool {
+        self.newest < ClusterVersion::OLDEST_PEER.min(Versions::own().newest)
     }
 
     /// Whether two builds can talk to each other.

@@ -49,7 +49,7 @@ pub(crate) struct Entry {
     /// See [`Heir::is_drill`](crate::Heir::is_drill).
     pub is_drill: bool,
     /// The [mark](crate::Restore::mark) of a restore, and its first voter's slot. Any other command has a random mark.
-    /// A copy of a folder has the number that it was copied with in place of a mark.
+    /// A copy of a folder has the number that it was copied with in place of a mark, and random bits above its slot.
     pub author: (u64, u64),
 }
 

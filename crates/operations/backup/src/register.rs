@@ -37,16 +37,31 @@ impl Register {
         supersedes: bool,
         is_drill: bool,
     ) -> Reservation {
-        loop {
+        self.record_without_rival(host, async || {
             let (reservation, others) = self.propose(author, host, catalog, in_bucket).await;
-            let own = Entry { reservation, supersedes, is_drill, author };
-            let outdated =
-                Vec::from_iter(others.iter().filter(|it| supersedes || !it.supersedes).copied().map(Name::Entry));
-            self.record(own, &outdated).await;
+            let outdated = others.iter().filter(|it| supersedes || !it.supersedes).copied().map(Name::Entry).collect();
+            (Entry { reservation, supersedes, is_drill, author }, others, outdated)
+        })
+        .await
+    }
+
+    /// Records what `propose` gives: an entry, those that it has seen, and the names that it outdates.
+    async fn record_without_rival(
+        &self,
+        host: &Host,
+        propose: impl AsyncFn() -> (Entry, Vec<Entry>, Vec<Name>),
+    ) -> Reservation {
+        loop {
+            let (own, seen, outdated) = propose().await;
+            for place in &self.0 {
+                if place.try_to_add(&Name::Entry(own)).await {
+                    _ = place.delete(&outdated).await;
+                }
+            }
             // Of two commands that run at once, at least the later sees the other's entry now, and goes above it.
-            let is_rival = |it: &Entry| *it != own && !others.contains(it) && !it.is_fellow_of(author);
+            let is_rival = |it: &Entry| *it != own && !seen.contains(it) && !it.is_fellow_of(own.author);
             if !self.entries().await.iter().any(is_rival) {
-                return reservation;
+                return own.reservation;
             }
             host.sleep(Duration::from_millis(host.random() % MOST_PAUSE_MS)).await;
         }
@@ -72,7 +87,7 @@ impl Register {
                 || fellows.iter().any(|fellow| fellow.reservation.number > number);
             // One that is on record has its room by that record.
             let reservation = Reservation { number, at_ms: now_ms.max(0) as u64 };
-            known.push(Earlier { reservation, is_drill: is_on_record });
+            known.push(Earlier { reservation, needs_no_stride: is_on_record });
         }
         let mut reservation = catalog.reserve(&known, now_ms, host.random());
         reservation.number = fellows.iter().map(|it| it.reservation.number).fold(reservation.number, u64::max);
@@ -81,19 +96,15 @@ impl Register {
 
     /// Gives the number for the voter `slot`, whose folder was copied with this `word` in it.
     pub async fn renew(&self, host: &Host, word: Reservation, slot: usize) -> Reservation {
-        let author = (word.number, slot as u64);
-        let others = self.entries().await.into_iter().filter(|it| it.reservation != word && !it.is_fellow_of(author));
-        let reservation = word.renewed(&Vec::from_iter(others.map(|it| it.earlier())), host.wall_clock_ms());
-        self.record(Entry { reservation, supersedes: false, is_drill: false, author }, &[]).await;
-        reservation
-    }
-
-    async fn record(&self, entry: Entry, outdated: &[Name]) {
-        for place in &self.0 {
-            if place.try_to_add(&Name::Entry(entry)).await {
-                _ = place.delete(outdated).await;
-            }
-        }
+        // Two copies of one folder would otherwise make the very same entry in the same millisecond.
+        let author = (word.number, host.random() << u32::BITS | slot as u64);
+        self.record_without_rival(host, async || {
+            let seen = self.entries().await;
+            let others = seen.iter().filter(|it| it.reservation != word && !it.is_fellow_of(author));
+            let reservation = word.renewed(&Vec::from_iter(others.map(Entry::earlier)), host.wall_clock_ms());
+            (Entry { reservation, supersedes: false, is_drill: false, author }, seen, Vec::new())
+        })
+        .await
     }
 
     /// Whether the cluster has gone on with a jump since that time.
@@ -112,11 +123,11 @@ impl Register {
 
 impl Entry {
     fn earlier(&self) -> Earlier {
-        Earlier { reservation: self.reservation, is_drill: self.is_drill }
+        Earlier { reservation: self.reservation, needs_no_stride: self.is_drill }
     }
 
     /// Whether it is of another machine in the same restore.
     fn is_fellow_of(&self, author: (u64, u64)) -> bool {
-        self.author.0 == author.0 && self.author != author
+        self.author.0 == author.0 && self.author.1 as u32 != author.1 as u32
     }
 }

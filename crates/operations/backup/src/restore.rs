@@ -12,6 +12,7 @@ use futures::future::try_join_all;
 use futures::{StreamExt, TryStreamExt, stream};
 use weir_catalog::extents::{ExtentId, ForeignObjects, ListCopies, Ownership, Span};
 use weir_catalog::incarnations::{Reservation, Succession, Trace};
+use weir_catalog::job::Program;
 use weir_catalog::plan::Plan;
 use weir_catalog::settings::Found;
 use weir_catalog::{Catalog, Query};
@@ -44,6 +45,8 @@ pub struct Heir {
     pub trusts_copy: bool,
     /// The backup may lack objects that the original's bucket had lost.
     pub accepts_lost_objects: bool,
+    /// What runs the first job, in place of the backup's program.
+    pub program: Option<Program>,
     /// The same for all runs of an unfinished restore into one folder, and for no other. With 0, each run is another.
     pub attempt: u64,
     /// Where incarnations are recorded, besides the backup's place.
@@ -99,6 +102,9 @@ impl Restore<'_> {
         let mut catalog = backup.catalog.clone();
         catalog.incarnations.left_systems = left_systems;
         catalog.backups.note(backup.point.taken_at_ms);
+        if let Some(program) = heir.program.clone() {
+            catalog.restore_with_program(program);
+        }
         let ownership = if heir.takes_over { Ownership::TakenOver } else { Ownership::Restored };
         catalog.move_to(cluster, stores, ownership, heir.jumps && backup.closing().is_some());
         Ok(Restore { backup, catalog, heir, in_bucket: Cell::new(None) })

@@ -172,11 +172,14 @@ impl Report {
             really_kept.dollars_per_billion_readings =
                 really_kept.dollars_per_billion_readings.with_bucket(kept.in_bucket + ledger.as_log_bytes(), dollars);
         }
-        // A coordinator remembers only its latest checkpoints. The first two may have been uploaded before the measured
-        // time, and one of them may have all of the set-up.
-        let mut within = record.checkpoints.clone();
-        within.retain(|epoch, _| *epoch > first.epoch + 2 || record.checkpoints.len() <= 4);
-        let snapshot_bytes = Checkpoints::of(&within).mean_state_bytes * (last.epoch - first.epoch);
+        // A coordinator remembers only its latest checkpoints, and the first two may have been uploaded before the measured
+        // time. Those count as the median, since a mean would multiply one that has all of the set-up.
+        let earliest = first.epoch + if record.checkpoints.len() > 4 { 3 } else { 1 };
+        let within = record.checkpoints.iter().filter(|(epoch, _)| (earliest..=last.epoch).contains(*epoch));
+        let mut known = Vec::from_iter(within.map(|(_, report)| report.state_bytes));
+        known.sort_unstable();
+        let unknown = last.epoch - first.epoch - known.len() as u64;
+        let snapshot_bytes = known.iter().sum::<u64>() + unknown * known.get(known.len() / 2).unwrap_or(&0);
         let snapshots = scale.per_reading(snapshot_bytes.saturating_sub(requests.workers_bytes)) * options.copies();
         let (log_writes, worker_writes) = (of_purpose(Purpose::LogWrites), of_purpose(Purpose::WorkerWrites));
         let crossing_reads = of_purpose(Purpose::WorkerReads).bytes_between_zones_per_reading;

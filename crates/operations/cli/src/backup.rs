@@ -2,9 +2,8 @@
 
 use std::collections::BTreeMap;
 use std::path::PathBuf;
-use std::time::{Duration, UNIX_EPOCH};
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use clap::Args;
 use serde_json::json;
 use weir_cluster::backups::{
@@ -15,6 +14,7 @@ use weir_cluster::{Config, LocalCluster, RestoredLayout};
 
 use crate::cluster::tell_addresses;
 use crate::output::say;
+use crate::program;
 
 #[derive(Args)]
 pub struct Backup {
@@ -93,7 +93,7 @@ impl Backup {
             line["moments"] = json!(moments);
             return Ok(say!("{line}")?);
         }
-        let (copied, time, epoch) = (*copied_bytes as f64 / 1e6, time_of(summary), summary.epoch);
+        let (copied, time, epoch) = (*copied_bytes as f64 / 1e6, show_time(summary.taken_at_ms), summary.epoch);
         let kept = if *moments > 1 { format!(" It keeps {moments} moments.") } else { String::new() };
         Ok(say!("Copied {copied:.1} MB in {seconds:.1} s, up to {time} and epoch {epoch}.{kept}")?)
     }
@@ -140,6 +140,9 @@ pub struct Restore {
     /// Where the job's Kafka, PostgreSQL or S3 is now: a TOML file with a section for each that differs
     #[arg(long, value_name = "FILE")]
     connections: Option<PathBuf>,
+    /// A new build of the job's program, in place of the backup's. On real machines, it has the same path on each
+    #[arg(long, value_name = "PATH", conflicts_with = "look")]
+    job: Option<PathBuf>,
     /// The original is gone for good, so the new cluster may have its ports, bucket, database and Kafka group
     #[arg(long)]
     take_over: bool,
@@ -173,6 +176,8 @@ impl Restore {
             summary.check_whole()?;
             return Ok(say!("Every byte of it is sound. Nothing was changed.")?);
         };
+        let is_backup = dir.canonicalize().is_ok_and(|dir| self.from.canonicalize().is_ok_and(|from| from == dir));
+        ensure!(!is_backup, "{} is the backup's own folder. Nothing was changed. Choose an empty one", dir.display());
         let connections = self.connections.as_deref().map(Config::load_connections).transpose()?.unwrap_or_default();
         let options = RestoreOptions {
             at_ms: self.at,
@@ -182,6 +187,7 @@ impl Restore {
             is_drill: self.drill,
             trusts_copy: self.nothing_lost,
             accepts_lost_objects: self.without_lost_objects,
+            program: self.job.as_deref().map(program::at).transpose().context("nothing was changed")?,
         };
         if let Some((config, name)) = self.config.zip(self.name) {
             let restored = machine::restore(&Config::load(&config)?, &name, &dir, &from, &options)?;
@@ -245,7 +251,7 @@ fn tell_outcome(Restored { summary, succession, own_group, is_doubted, .. }: &Re
 }
 
 fn describe(summary: &Summary) -> Result<()> {
-    let (size, time) = (summary.bytes as f64 / 1e6, time_of(summary));
+    let (size, time) = (summary.bytes as f64 / 1e6, show_time(summary.taken_at_ms));
     say!(
         "The backup is of {time}, and has {size:.1} MB, not counting programs. Its newest epoch is {}.",
         summary.epoch
@@ -280,8 +286,4 @@ fn tell_if_final(summary: &Summary) -> Result<()> {
         say!("It is final: the cluster takes no more writes, and the first that is restored goes on without a jump.")?;
     }
     Ok(())
-}
-
-fn time_of(summary: &Summary) -> impl std::fmt::Display {
-    humantime::format_rfc3339_seconds(UNIX_EPOCH + Duration::from_millis(summary.taken_at_ms.try_into().unwrap_or(0)))
 }

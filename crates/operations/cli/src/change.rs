@@ -7,7 +7,7 @@ use anyhow::{Context, Result, bail, ensure};
 use clap::{Args, Subcommand};
 use weir_catalog::plan::Duty;
 use weir_cluster::added_jobs::Options;
-use weir_cluster::changes::{MachineProgress, Progress, Request};
+use weir_cluster::changes::{MachineProgress, Progress, Request, check_rolling_upgrade};
 use weir_cluster::machine::own_command;
 use weir_cluster::{LocalCluster, Machine, Ports, Role};
 use weir_console::{Client, Target};
@@ -191,6 +191,10 @@ fn until(progress: &Progress, name: &str, duty: Duty) -> Result<Option<String>> 
 
 /// The machines wait for a job that cannot run, lest the restart be what broke it. The command does not wait with them.
 fn restart(watch: &Watch) -> Result<()> {
+    let (config, before) = (watch.target.config()?, watch.target.client()?.get::<Progress>(PLAN_PATH)?);
+    let builds = before.machines.iter().filter_map(|machine| machine.build);
+    check_rolling_upgrade(before.version, builds, || config.build_of_program())?;
+
     let last_progress = RefCell::new((None, Instant::now()));
     let remaining = |progress: &Progress| {
         let (turn, since) = &mut *last_progress.borrow_mut();

@@ -48,7 +48,8 @@ impl Command {
                 let request = json!({ "name": name, "tables": tables });
                 let NamedEpoch { epoch, .. } = target.client()?.post("/api/epochs/keep", &request)?;
                 let limit = if tables.is_empty() { String::new() } else { format!(", for {} only", tables.join(", ")) };
-                Ok(say!("Kept {epoch}{limit}. To read it: SET weir.epoch = '{name}'")?)
+                let job = target.added().map(|job| format!("{job}:")).unwrap_or_default();
+                Ok(say!("Kept {epoch}{limit}. To read it: SET weir.epoch = '{job}{name}'")?)
             }
             Command::List { target, json } => list(&target, json),
             Command::Drop(Named { target, name }) => {

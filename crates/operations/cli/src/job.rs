@@ -134,7 +134,7 @@ pub enum Savepoint {
         savepoint: Named,
         /// The folder
         folder: PathBuf,
-        /// A copy of the program that took it, or of the one that the job runs. For a savepoint of 0.1.0, either one rebuilt [default: wherever either was deployed from, or with --dir a machine's copy]
+        /// A copy of the program that took it, or of the one that the job runs. For a savepoint of 0.1.0 or 0.2.0, either one rebuilt [default: wherever either was deployed from, or with --dir a machine's copy]
         #[arg(long, value_name = "PATH")]
         job: Option<PathBuf>,
         /// Refuse unless it has counted every record that the job's sources have
@@ -168,7 +168,7 @@ impl Savepoint {
             }
             Savepoint::Export { savepoint: Named { target, name }, folder, job, complete } => {
                 let (config, id) = (target.cluster.config()?.as_the_cluster_has_it()?, target.client()?.job());
-                // A program that was built with 0.2.0 does not ask this.
+                // The program asks this too, but it may be lost.
                 config.refuse_copy().context("nothing was exported")?;
                 let program = exporter(&target, &name, job.map(absolute).transpose()?.as_deref())?;
                 if complete {
@@ -195,8 +195,8 @@ fn show_savepoint(name: &str, taken: Option<job::Savepoint>) -> Result<()> {
 
 /// The program that took the savepoint `name`, or else the one that the job runs now. Any other might misread it.
 ///
-/// A savepoint of 0.1.0 names no program, since none of that release can run. It takes a rebuilt `file`, which checks that
-/// it reads every state as an upgrade does.
+/// A savepoint of 0.1.0 or 0.2.0 names no program, since none of those releases can run. It takes a rebuilt `file`, which
+/// checks that it reads every state as an upgrade does.
 fn exporter(target: &JobTarget, name: &str, file: Option<&Path>) -> Result<Vouched> {
     let client = target.client()?;
     let mut savepoints: BTreeMap<String, Option<job::Savepoint>> = client.get("/api/savepoints")?;

@@ -82,12 +82,16 @@ pub fn deployed(config: &Config) -> Result<Vouched> {
     find(&program, None)?.with_context(|| format!("nothing was done. {}", advice()))
 }
 
-/// The `file`, in place of a program of 0.1.0. Nothing in the catalog can vouch for it.
+/// The `file`, in place of a program of 0.1.0 or 0.2.0. Nothing in the catalog can vouch for it.
 pub fn rebuilt(file: &Path) -> Result<Vouched> {
-    let image = Image::read(file)?;
-    let (path, digest) = (file.to_string_lossy().into(), image.digest().to_owned());
-    let program = image.vouched_by(&Program { path, digest, drops: Default::default(), plan: None })?;
-    check_versions(program.path()).map(|()| program)
+    Image::read(file)?.vouched_by(&at(file)?)
+}
+
+/// The program in `file`, if it can run with this release.
+pub fn at(file: &Path) -> Result<Program> {
+    let file = std::path::absolute(file)?;
+    check_build(&file)?;
+    Ok(Program { path: file.to_string_lossy().into(), digest: digest_of(&file)?, drops: [].into(), plan: None })
 }
 
 /// `program`, if it is the `file` that is given, or else this very `weir` or still at its path.

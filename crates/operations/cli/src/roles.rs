@@ -4,6 +4,8 @@ use std::collections::BTreeSet;
 
 use anyhow::{Context, Result};
 use clap::{Args, Subcommand};
+use serde::Serialize;
+use serde::de::DeserializeOwned;
 use weir::ask::Changes;
 use weir_cluster::machine::publish_metrics;
 use weir_cluster::machine::sql::{Alone, PlanRequest, Planned};
@@ -48,6 +50,8 @@ pub enum Command {
     },
     #[command(hide = true)]
     PlanSql,
+    #[command(hide = true)]
+    ReadersInSql,
 }
 
 /// This program doubles as that of every job in SQL, and of the billing job.
@@ -57,6 +61,12 @@ fn job() -> Result<impl Fn(&weir::Pipeline) + Clone + Sync + 'static> {
         Some(job) => job.lay_out(pipeline),
         None => weir_billing::billing(pipeline),
     })
+}
+
+/// Reads a request from the machine, and prints the `reply` to it or the refusal.
+fn answer<Request: DeserializeOwned, Reply: Serialize>(reply: fn(Request) -> Result<Reply>) -> Result<()> {
+    let answer = reply(serde_json::from_reader(std::io::stdin().lock())?);
+    Ok(serde_json::to_writer(std::io::stdout(), &answer.map_err(|error| format!("{error:#}")))?)
 }
 
 fn plan(PlanRequest { statements, previous, release, drops, version, parts }: PlanRequest) -> Result<Planned> {
@@ -96,7 +106,7 @@ impl Command {
                 Some(place.name.clone())
             }
             Command::Coordinator | Command::Worker => weir::Launch::machine(),
-            Command::Ask { .. } | Command::Backend { .. } | Command::PlanSql => None,
+            Command::Ask { .. } | Command::Backend { .. } | Command::PlanSql | Command::ReadersInSql => None,
         }
     }
 
@@ -120,10 +130,8 @@ impl Command {
                 let Err(error) = weir::Launch::from_environment()?.serve(weir::Job::new(job()?));
                 Err(error)
             }
-            Command::PlanSql => {
-                let answer = plan(serde_json::from_reader(std::io::stdin().lock())?);
-                Ok(serde_json::to_writer(std::io::stdout(), &answer.map_err(|error| format!("{error:#}")))?)
-            }
+            Command::PlanSql => answer(plan),
+            Command::ReadersInSql => answer(|plan: String| SqlJob::load(&plan)?.readers()),
             Command::Ask { question } => {
                 let question: weir::ask::Question = serde_json::from_str(&question)?;
                 question.answer_aloud(job()?);

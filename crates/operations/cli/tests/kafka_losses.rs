@@ -190,6 +190,26 @@ fn a_source_whose_ids_may_have_been_used_again_cannot_be_changed() {
 }
 
 #[test]
+fn nor_can_one_that_has_a_start_under_any_name() {
+    let mut story = Story::begin("1");
+    story.run(
+        r#"add 0 1; wait_for 1
+        second() {
+            cat job.sql - > ids.sql <<< "CREATE SOURCE $1 (n INT${2-})
+                WITH (topic = 't', start_offsets = '0:1', dedup_by = 'n', dedup_for = '1 millisecond');
+                CREATE MATERIALIZED VIEW recent AS SELECT sum(n) FROM $1"
+        }
+        second later; upgrade ids.sql; add 0 2; wait_for 2"#,
+    );
+    for name in ["later", "renamed"] {
+        let refusal = story.run(&format!("second {name} ', note TEXT'; upgrade ids.sql || true"));
+        assert!(refusal.contains("nothing was changed") && refusal.contains("count each id only once"), "{refusal}");
+    }
+    story.run("second renamed; upgrade ids.sql");
+    assert_eq!(story.run("caught_up 'SELECT sum FROM recent'"), "2");
+}
+
+#[test]
 fn a_reader_is_not_changed_while_kafka_is_away_and_gets_all_records_once_it_is_back() {
     let mut story = Story::begin("1 cleanup.policy=compact segment.ms=50 min.cleanable.dirty.ratio=0");
     story.run(READER);

@@ -12,6 +12,7 @@ mod kafka;
 mod kafka_losses;
 mod log;
 mod measure;
+mod meeting;
 mod operate;
 mod outside;
 mod power_cut;

@@ -54,4 +54,5 @@ cases! {
     billing spilled export upgraded secured bucket postgres timers windows join sessions
     recoded offloaded compacted maps sql backup replaying
     idle undoable kafka remade restored
+    staged watermarks floors moments deleted coded objects borrowed rights jobs
 }

@@ -30,3 +30,8 @@ fn each_epoch_is_postgresqls_answer_through_chains_of_upgrades_on_apache_kafka()
     let broker = Broker::start();
     run_chains(&["--kafka", &broker.address.to_string()]);
 }
+
+#[test]
+fn each_epoch_is_postgresqls_answer_through_chains_of_upgrades_with_windows() {
+    run_chains(&["--windows"]);
+}

@@ -14,7 +14,7 @@ use serde::{Deserialize, Serialize};
 use weir::Launch;
 use weir::ask::{Changes, Question};
 pub use weir::ask::{Found, Lookup};
-use weir::program::Vouched;
+use weir::program::{OBSOLETE, Vouched};
 use weir_catalog::Query;
 use weir_catalog::backups::ReadClosure;
 pub use weir_catalog::incarnations::LogGap;
@@ -208,6 +208,7 @@ async fn prepare_and_ask(
         Some(planned) => planned,
         None => site.keep_from_path(program).await?,
     };
+    ensure!(!site.is_obsolete(program).await, "{OBSOLETE}. Nothing was changed. Build the job again");
     let question = Question::Check { build: spoken(site).await?, drops: program.drops.clone() };
     let check = async || ask::<stored::Fit>(site, &copy, &launch(site), &question).await;
     let changes = check().await?.changes;
@@ -305,7 +306,7 @@ pub async fn release(site: JobSite<'_>) -> Result<Release> {
 pub async fn look_up(site: JobSite<'_>, lookup: Lookup) -> Result<Found> {
     ensure!(lookup.most <= MOST_ENTRIES, "a look-up gives at most {MOST_ENTRIES} entries of each state");
     if lookup.savepoint.is_none() {
-        // A program that was built with 0.2.0 does not ask this.
+        // The program asks this too, but it may be lost.
         let _turn = site.looking.acquire().await?;
         site.in_session(stored::refuse_copy).await?;
     }
@@ -313,9 +314,17 @@ pub async fn look_up(site: JobSite<'_>, lookup: Lookup) -> Result<Found> {
     ask(site, &program, &launch(site), &Question::LookUp(lookup)).await
 }
 
-/// The savepoints by name. `None` waits for its checkpoint.
+/// The savepoints by name. `None` waits for its checkpoint. A savepoint names no program if that can no longer be run.
 pub async fn savepoints(site: JobSite<'_>) -> Result<BTreeMap<String, Option<Savepoint>>> {
-    site.query(ListSavepoints).await
+    let mut all = site.query(ListSavepoints).await?;
+    for savepoint in all.values_mut().flatten() {
+        if let Some(program) = &savepoint.program
+            && site.is_obsolete(program).await
+        {
+            savepoint.program = None;
+        }
+    }
+    Ok(all)
 }
 
 /// Keeps under `name` a checkpoint with all input so far, or else the `latest`.

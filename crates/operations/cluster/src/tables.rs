@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use weir_catalog::intents::Intent;
 use weir_catalog::jobs::{JobId, ListJobs};
 use weir_catalog::ledger::{CanRetain, FloorRule, ListFloors, MeasureTables, Retain, StopFloor, TableSize, TimeColumn};
@@ -10,8 +10,8 @@ use weir_catalog::log::ReadVouchedTime;
 use weir_catalog::plan::ReadPlan;
 use weir_runtime::version::ClusterVersion;
 
-use crate::job::{JobSite, query};
-use crate::machine::Site;
+use crate::job::{JobSite, query, release};
+use crate::machine::{Site, sql};
 
 /// Fails unless the cluster's version has floors, and names that keep only some tables.
 pub async fn check_version(site: &Site) -> Result<()> {
@@ -38,7 +38,17 @@ pub async fn sizes(site: &Site) -> Result<BTreeMap<String, TableSize>> {
 
 /// Fails unless the rows of `table` can expire by `column`.
 pub async fn check(site: JobSite<'_>, table: String, column: TimeColumn) -> Result<()> {
-    Ok(site.query(CanRetain { table, column }).await??)
+    site.query(CanRetain { table: table.clone(), column }).await??;
+    // The readers of a view that has a floor came later, and that floor must still be able to wait or go on.
+    if rules(site).await?.contains_key(&table) {
+        return Ok(());
+    }
+    // The plan says this, and not the newest epoch, which an earlier program or release may have written.
+    let Some(plan) = release(site).await?.program.and_then(|program| program.plan) else { return Ok(()) };
+    match sql::readers(&plan).await?.get(&table) {
+        Some(reader) => bail!("{reader}, and would go on with the rows that are gone"),
+        None => Ok(()),
+    }
 }
 
 /// The time that the log gives its records, in milliseconds since 1970. If no broker has told it, this machine's stands in.

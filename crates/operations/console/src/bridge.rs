@@ -76,7 +76,8 @@ impl Bridge {
 
 /// The machine's processes die with its thread, and a request that panics on one machine would on all. So it fails alone.
 async fn contain<T>(work: impl Future<Output = T>) -> Result<T, Failure> {
-    let advice = "the request met a bug in Weir, and may or may not have been carried out: see logs/machine.log";
+    let advice = "the request met a bug in Weir, and may or may not have been carried out: see the output of \
+                  `weir machine` (logs/machine.log, for `weir up`)";
     AssertUnwindSafe(work).catch_unwind().await.map_err(|_| Failure::new(StatusCode::INTERNAL_SERVER_ERROR, advice))
 }
 

@@ -115,6 +115,11 @@ pub struct JobTarget {
 }
 
 impl JobTarget {
+    /// The job's name, unless it is the first.
+    pub fn added(&self) -> Option<&str> {
+        self.job_name.as_deref().filter(|name| *name != FIRST_JOB)
+    }
+
     /// A client whose requests are for that job.
     pub fn client(&self) -> Result<Client> {
         self.cluster.client()?.for_job(self.job_name.as_deref().unwrap_or(FIRST_JOB))

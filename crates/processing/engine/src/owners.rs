@@ -14,14 +14,7 @@ use weir_state::TokenSet;
 
 /// With more, a borrower would restore less and be less busy. But more workers would have keys in two places, which
 /// makes their files in the ledger overlap.
-pub(crate) const CELLS_IN_A_HOME: usize = 8;
-
-/// The home of a `worker` that is there, and has so many of its `cells`.
-#[derive(Clone, Copy)]
-pub(crate) struct Home {
-    pub worker: usize,
-    pub cells: usize,
-}
+const CELLS_IN_A_HOME: usize = 8;
 
 /// The owner of each of some equal ranges of tokens. Every worker has at least one. Clones are cheap.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -36,22 +29,20 @@ impl Owners {
         Owners { cells: (0..workers as u32).collect(), workers }
     }
 
-    /// For `homes` in the order of their tokens. Those who have all of their own borrow the rest, so there must be one.
-    pub(crate) fn with_homes(homes: &[Option<Home>]) -> Owners {
-        let is_whole = |home: &&Home| home.cells == CELLS_IN_A_HOME;
-        let borrowers = Vec::from_iter(homes.iter().flatten().filter(is_whole).map(|home| home.worker));
+    /// For `homes` in the order of their tokens, each with its worker if that is there. One must be.
+    pub(crate) fn with_homes(homes: &[Option<usize>]) -> Owners {
+        let borrowers = Vec::from_iter(homes.iter().flatten().copied());
         let per_home = CELLS_IN_A_HOME.min(TokenRange::KEY_GROUPS / homes.len());
-        // A cell that has been taken back still counts, so that the others stay where they are.
-        let (lent, mut next, mut cells) = ((homes.len() - borrowers.len()) * per_home, 0, Vec::new());
-        for (home, cell) in homes.iter().flat_map(|home| (0..per_home).map(move |cell| (home, cell))) {
-            let worker = home.filter(|home| cell < home.cells).map(|home| home.worker).unwrap_or_else(|| {
-                reached("workers-borrow-keys");
-                borrowers[next * borrowers.len() / lent]
-            });
-            cells.push(worker as u32);
-            next += usize::from(home.as_ref().filter(is_whole).is_none());
+        let (lent, mut next) = ((homes.len() - borrowers.len()) * per_home, 0..);
+        let mut borrower = || {
+            reached("workers-borrow-keys");
+            borrowers[next.next().expect("it has no end") * borrowers.len() / lent]
+        };
+        let cells = homes.iter().flat_map(|home| std::iter::repeat_n(home, per_home));
+        Owners {
+            cells: cells.map(|home| home.unwrap_or_else(&mut borrower) as u32).collect(),
+            workers: borrowers.len(),
         }
-        Owners { cells: cells.into(), workers: homes.iter().flatten().count() }
     }
 
     /// How many there are.
@@ -108,8 +99,7 @@ mod tests {
     fn without(homes: usize, is_away: impl Fn(usize) -> bool) -> (Owners, Vec<Option<usize>>) {
         let mut workers = (0..(0..homes).filter(|&home| !is_away(home)).count()).rev();
         let homes = Vec::from_iter((0..homes).map(|home| if is_away(home) { None } else { workers.next() }));
-        let whole = |worker: &Option<usize>| worker.map(|worker| Home { worker, cells: CELLS_IN_A_HOME });
-        (Owners::with_homes(&Vec::from_iter(homes.iter().map(whole))), homes)
+        (Owners::with_homes(&homes), homes)
     }
 
     #[test]

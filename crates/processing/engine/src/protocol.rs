@@ -161,9 +161,6 @@ pub(crate) struct Activity {
     /// The channel with the most records in front of its barrier, if the worker is busy rather than held up.
     pub queue: Option<Queue>,
     pub headway: Headway,
-    /// Whether another worker would take long to read its state. It travels as the [payload](Notice::payload).
-    #[serde(skip)]
-    pub has_large_share: bool,
 }
 
 /// Whether a worker gets on with its restore, its checkpoint and its partitions, and else what it waits for.
@@ -252,7 +249,6 @@ impl Notice {
             {
                 vec![crate::dataflow::encode(&(&snapshot.stopped_views, &snapshot.marks))]
             }
-            Notice::Pong(Some(activity)) if activity.has_large_share => vec![crate::dataflow::encode(&true)],
             _ => Vec::new(),
         }
     }
@@ -263,7 +259,6 @@ impl Notice {
             Notice::About(_, Progress::Prepared(_, snapshot, _)) => {
                 (snapshot.stopped_views, snapshot.marks) = postcard::from_bytes(payload)?;
             }
-            Notice::Pong(Some(activity)) => activity.has_large_share = postcard::from_bytes(payload)?,
             _ => {}
         }
         Ok(self)

@@ -11,6 +11,7 @@ use std::rc::Rc;
 
 use anyhow::{Context, Result, ensure};
 use weir_catalog::job::Program;
+use weir_catalog::log::HeldPartition;
 
 use crate::checkpoint::{FormerSource, Identities, Manifest, Offsets};
 use crate::{Edition, Partitions, Waiver};
@@ -150,6 +151,8 @@ pub(crate) struct Resuming<'a> {
     pub drops: &'a BTreeSet<String>,
     /// Whether an operator has let it go on without all that is gone.
     pub skips_lost: bool,
+    /// Its partitions, if the job has stopped since this checkpoint, so that the log no longer held them.
+    pub held: &'a [HeldPartition],
 }
 
 /// By partition, from the first record that the job goes on without to just after the last.
@@ -230,6 +233,15 @@ impl Resuming<'_> {
         for (&partition, end) in excused.iter_mut().filter(|_| takes_what_is_left) {
             *end = source.first_insisted(&starts, partition).min(*end);
         }
+        // Nothing tells the gaps that were excused from those that compaction has made while the job stood still.
+        // Even a source that allows compaction must not miss the deletion of a row that it has already read.
+        if !self.skips_compacted() {
+            excused.retain(|partition, _| {
+                let is_unread = |start| offsets.get(partition).is_none_or(|&offset| offset <= start);
+                let held = self.held.get(*partition as usize);
+                held.is_none_or(|it| !it.is_compacted || source.allows_compaction() && is_unread(it.start))
+            });
+        }
         checkpoint.excuse(name, excused);
         if source.can_replay() && Waiver::Expired(name).is_in(drops) {
             let starts = source.would_start().await.with_context(|| self.failure())?;
@@ -238,7 +250,7 @@ impl Resuming<'_> {
         checkpoint.identities.remove(&resumption_note(name));
         checkpoint.identities.extend((was_read && source.can_replay()).then(|| (resumption_note(name), String::new())));
         self.renew_census(checkpoint, was_read).await?;
-        if was_read && self.skips_compacted() {
+        if (was_read || self.held.iter().any(|it| it.is_compacted)) && self.skips_compacted() {
             let census = checkpoint.identities.get(&census_note(name)).map(String::as_str);
             for (partition, gaps) in source.span_gaps(offsets, census).await.with_context(|| self.failure())? {
                 lost.entry(partition).or_insert(gaps.clone()).end = gaps.end;
@@ -299,6 +311,8 @@ impl Resuming<'_> {
             checkpoint.fingerprints.insert(self.name.to_owned(), former.fingerprints);
         } else {
             starts.clear();
+            // It begins as it would have before the job stopped, so what has expired since is a loss like any other.
+            offsets.extend((0..).zip(self.held.iter().map(|it| it.start)));
             offsets = self.skip(&offsets, &offsets, starts, true).await?;
         }
         checkpoint.former_sources.remove(self.name);
@@ -405,5 +419,75 @@ impl Resuming<'_> {
 
     fn failure(&self) -> String {
         format!("cannot open the source `{}`", self.name)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// A compacted topic whose two partitions have the offsets below 100.
+    struct Compacted {
+        is_allowed: bool,
+    }
+
+    #[async_trait::async_trait(?Send)]
+    impl Partitions for Compacted {
+        async fn start(&self) -> Result<ByPartition> {
+            Ok([(0, 0), (1, 0)].into())
+        }
+
+        async fn release(&self, _: &ByPartition) -> Result<()> {
+            Ok(())
+        }
+
+        async fn ends(&self, _: &ByPartition) -> Result<ByPartition> {
+            Ok([(0, 100), (1, 100)].into())
+        }
+
+        fn can_be_compacted(&self) -> bool {
+            true
+        }
+
+        fn allows_compaction(&self) -> bool {
+            self.is_allowed
+        }
+    }
+
+    fn excused_after(checkpoint: &mut Manifest, held: &[HeldPartition], skips_lost: bool) -> ByPartition {
+        excused_for(&Compacted { is_allowed: false }, checkpoint, held, skips_lost)
+    }
+
+    fn excused_for(
+        source: &Compacted,
+        checkpoint: &mut Manifest,
+        held: &[HeldPartition],
+        skips_lost: bool,
+    ) -> ByPartition {
+        let resuming = Resuming { name: "topic", source, drops: &BTreeSet::new(), skips_lost, held };
+        futures::executor::block_on(resuming.enter_in(checkpoint)).unwrap();
+        excused_ends(&checkpoint.identities, "topic")
+    }
+
+    #[test]
+    fn a_first_read_excuses_no_gap_in_a_partition_that_was_compacted_while_the_job_stood_still() {
+        let held = [false, true].map(|is_compacted| HeldPartition { start: 0, is_compacted });
+        let (both, first) = (ByPartition::from([(0, 100), (1, 100)]), ByPartition::from([(0, 100)]));
+        assert_eq!(excused_after(&mut Manifest::default(), &held, false), first);
+
+        let mut begun = Manifest::default();
+        assert_eq!(excused_after(&mut begun, &[], false), both);
+        assert_eq!(excused_after(&mut begun, &held, false), first);
+        assert_eq!(excused_after(&mut begun, &held, true), both);
+    }
+
+    #[test]
+    fn a_source_that_allows_compaction_is_excused_only_where_it_had_read_nothing_when_the_job_stopped() {
+        let (source, mut begun) = (Compacted { is_allowed: true }, Manifest::default());
+        excused_for(&source, &mut begun, &[], false);
+        begun.offsets.insert("topic".to_owned(), [(0, 0), (1, 40)].into());
+        let held = [HeldPartition { start: 0, is_compacted: true }; 2];
+        assert_eq!(excused_for(&source, &mut begun, &held, false), [(0, 100)].into());
+        assert_eq!(excused_for(&source, &mut begun, &held, true), [(0, 100), (1, 100)].into());
     }
 }

@@ -7,7 +7,6 @@ use weir::ledger::Ledger;
 use weir::topics::Topics;
 use weir::{Key, Pipeline, SideOutput, Stream};
 use weir_engine::{BatchSetup, Maps};
-use weir_sql::views::StoredView;
 use weir_views::{Clock, Plan, Role};
 
 use crate::catch_up::{CatchUp, Part};
@@ -100,9 +99,7 @@ pub(crate) fn lay_out(
     let sent =
         Vec::from_iter(outputs().map(|(part, it)| publish::send(&graph, part, it, branch(&mut streams[it.node]))));
     let views = outputs().filter(|(_, it)| it.topic.is_none() && !it.is_former && !it.is_staged);
-    let listed =
-        |view: &StoredView| StoredView { read_by: view.read_by.clone().filter(|_| catch_up.is_third), ..view.clone() };
-    let views = views.map(|(part, it)| (part, listed(&it.view))).collect();
+    let views = views.map(|(part, it)| (part, it.view.clone())).collect();
     // Workers of cluster version 1 have no such state.
     let lineage = (order != Order::Arrival).then(|| Lineage::new(pipeline));
     let origins = catch_up.is_third.then(|| Origins::of(pipeline, &plan));

@@ -17,7 +17,7 @@ use crate::catch_up::{NO_PARTIAL_PAST, whole_parts};
 use crate::order::{Order, keyed_topics};
 use crate::rejects::REJECTS;
 use crate::reserve::{FormerJob, Reserve};
-use crate::{lateness, provenance, staging};
+use crate::{provenance, replacements, staging};
 
 /// Begins a stored job. The plan inside has a version of its own.
 const HEADING: &str = "weir-sql-1:";
@@ -155,7 +155,8 @@ impl SqlJob {
             }
         }
         if let Some(previous) = previous {
-            lateness::check_change(&previous.serving().read()?.0, &self.read()?.0, drops)?;
+            let (old, new) = (previous.serving().read()?, self.read()?);
+            replacements::check_lateness((&old.0, &old.1), (&new.0, &new.1), drops)?;
         }
         for topic in self.sinks.intersection(&self.former_sinks) {
             ensure!(
@@ -273,6 +274,13 @@ impl SqlJob {
         &self.views
     }
 
+    /// For each view that something else may read, by the name of its table: a sentence that says what does.
+    pub fn readers(&self) -> Result<BTreeMap<String, String>> {
+        let (plan, outputs) = self.serving().read()?;
+        let views = outputs.into_iter().filter(|it| it.topic.is_none()).map(|it| it.view);
+        Ok(views.filter_map(|it| Some((it.table, reader_of(&plan, plan.relation(&it.name)?)?))).collect())
+    }
+
     /// Whether it writes to any topic.
     pub fn has_sinks(&self) -> bool {
         !self.sinks.is_empty()
@@ -364,8 +372,8 @@ pub(crate) fn outputs(plan: &Plan, mut name_of: impl FnMut(&Relation, &str) -> O
             let state = name_of(relation, &signature).context("the job lacks a name")?;
             let (table, columns) = (state.clone(), columns.clone());
             let key_may_be_null = key.iter().flatten().any(|&column| nullable[relation.node][column]);
-            let ((problem, changed_in, sources), read_by) = (Default::default(), reader_of(plan, relation));
-            let view = StoredView { name, table, columns, key, problem, changed_in, key_may_be_null, sources, read_by };
+            let (problem, changed_in, sources) = Default::default();
+            let view = StoredView { name, table, columns, key, problem, changed_in, key_may_be_null, sources };
             outputs.push(Output {
                 node,
                 view,
@@ -382,20 +390,22 @@ pub(crate) fn outputs(plan: &Plan, mut name_of: impl FnMut(&Relation, &str) -> O
     Ok(outputs)
 }
 
-/// A sink or a materialized view that reads `view`, in words.
+/// Says which sink or materialized view reads `view`, if any does.
 fn reader_of(plan: &Plan, view: &Relation) -> Option<String> {
     if let Some(sink) = plan.sinks.iter().find(|sink| sink.view == view.name) {
-        return Some(format!("the sink to `{}`", sink.topic));
+        return Some(format!("the sink to `{}` reads it", sink.topic));
+    } else if let Some(readers) = &plan.readers {
+        return readers.get(&view.name).map(|reader| format!("the view `{reader}` reads it"));
     }
-    // A view that only repeats an earlier relation shares its node, whose readers count as that relation's.
-    let mut relations = plan.relations.iter().skip_while(|it| it.node != view.node);
-    relations.next().filter(|first| first.name == view.name)?;
-    let mut reads = vec![false; plan.nodes.len()];
-    for (place, node) in plan.nodes.iter().enumerate() {
-        reads[place] = place == view.node_for_readers() || node.inputs.iter().any(|&input| reads[input]);
-    }
-    let reader = relations.find(|it| it.kind == RelationKind::MaterializedView && reads[it.node])?;
-    Some(format!("the view `{}`", reader.name))
+    // Its nodes do not tell: a reader may have been merged with the view's own query.
+    let mut later = plan.relations.iter().skip_while(|it| it.name != view.name).skip(1);
+    later.find(|it| it.kind == RelationKind::MaterializedView).map(|other| {
+        format!(
+            "an earlier release has planned the job, and did not note which views read which. Run `weir upgrade` with \
+             the job's file first. The view `{}` may read it",
+            other.name
+        )
+    })
 }
 
 fn columns_of(Relation { name, schema, .. }: &Relation) -> Result<Vec<StoredColumn>> {

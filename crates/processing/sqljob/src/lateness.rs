@@ -5,17 +5,16 @@
 //! what makes freeing state safe, whatever has been taken for idle.
 
 use std::cell::{Cell, OnceCell, RefCell};
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::ops::Range;
 use std::rc::Rc;
 use std::time::Duration;
 
 use datafusion::arrow::temporal_conversions::timestamp_us_to_datetime;
 use weir::Pipeline;
-use weir_engine::Waiver;
 use weir_runtime::faults::{planted, reached};
 use weir_runtime::{Host, Moment};
-use weir_views::{Clock, Clocks, Plan, RelationKind, Role, Source, Watermark};
+use weir_views::{Clock, Clocks, Watermark};
 
 use crate::catch_up::CatchUp;
 use crate::progress::Marks;
@@ -124,33 +123,6 @@ impl Lateness {
             Partition { time, has_had_records: false, quiet_since: self.host.now(), is_idle: false }
         }))
     }
-}
-
-/// Refuses to change a source of the `old` plan in a way that would find other records late, unless the upgrade `drops` that.
-///
-/// A changed source judges its past again, and nothing says any longer which partitions were idle.
-pub(crate) fn check_change(old: &Plan, new: &Plan, drops: &BTreeSet<String>) -> anyhow::Result<()> {
-    fn source_in<'a>(plan: &'a Plan, name: &str) -> Option<(u128, &'a Source)> {
-        let relation = plan.relation(name).filter(|it| matches!(it.kind, RelationKind::Source { .. }))?;
-        let node = &plan.nodes[relation.node];
-        let node = node.inputs.first().map_or(node, |&input| &plan.nodes[input]);
-        if let Role::Source(source) = node.role() { Some((node.id, source)) } else { None }
-    }
-    let rule =
-        |it: &Source| it.watermark.map(|Watermark { column, delay, .. }| (it.columns[column].name.clone(), delay));
-    for name in old.relations.iter().map(|relation| &relation.name) {
-        let Some(((old_id, old), (new_id, new))) = source_in(old, name).zip(source_in(new, name)) else { continue };
-        let is_judged_again = old.watermark.is_some() && old.topic == new.topic && old_id != new_id;
-        anyhow::ensure!(
-            !is_judged_again
-                || old.idle_after().is_none() && rule(old) == rule(new)
-                || Waiver::Lateness(name).is_in(drops),
-            "the changed source \"{name}\" would judge its past again, and could find other records late. Closed windows \
-             would then change, and `rejects` would still list records that count. Add a second source instead, or give `{}`",
-            Waiver::Lateness(name).option()
-        );
-    }
-    Ok(())
 }
 
 fn describe(micros: i64) -> String {

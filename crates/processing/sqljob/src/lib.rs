@@ -31,6 +31,7 @@ mod provenance;
 mod publish;
 mod rejects;
 mod repeats;
+mod replacements;
 mod replay;
 mod reserve;
 mod sightings;

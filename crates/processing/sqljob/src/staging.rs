@@ -30,7 +30,7 @@ pub(crate) fn beside((mut plan, new): (Plan, Vec<Output>), serving: (Plan, Vec<O
 
 impl Output {
     /// Whether it has the name of that view, or the topic of that sink.
-    fn succeeds(&self, old: &Output) -> bool {
+    pub fn succeeds(&self, old: &Output) -> bool {
         self.topic == old.topic && (self.topic.is_some() || self.view.name == old.view.name)
     }
 

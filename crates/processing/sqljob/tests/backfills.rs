@@ -4,10 +4,11 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use weir_simulator::{PlantedBug, Simulation, check_seeds};
+use weir_sqljob::SqlJob;
 
 use crate::judge::covered;
 use crate::starts::{event, expire_all, send};
-use crate::trial::{Trial, settings, view};
+use crate::trial::{Trial, as_of_0_3_0, plan, settings, view};
 
 const SOURCE: &str = "CREATE SOURCE events (id BIGINT NOT NULL) WITH (topic = 'events');";
 const HALVES: &str = "CREATE MATERIALIZED VIEW halves AS SELECT id / 2 AS half FROM events WHERE id % 10 < 9;";
@@ -52,10 +53,20 @@ fn once_records_have_expired_a_view_without_a_key_gives_its_rows_to_readers_sink
 
 #[test]
 fn a_view_that_lacks_a_row_which_is_too_long_gives_none_to_a_reader() {
-    check_seeds(0..1, async |simulation| {
+    add_a_reader_of_a_view_that_lacks_a_row(SqlJob::clone);
+}
+
+#[test]
+fn nor_does_one_that_an_earlier_release_has_planned() {
+    add_a_reader_of_a_view_that_lacks_a_row(|job| as_of_0_3_0(job, &[]));
+}
+
+fn add_a_reader_of_a_view_that_lacks_a_row(stored: fn(&SqlJob) -> SqlJob) {
+    check_seeds(0..1, async move |simulation| {
         let wide = "CREATE SOURCE events (id BIGINT, a TEXT, b JSONB) WITH (topic = 'events');
             CREATE MATERIALIZED VIEW wide AS SELECT * FROM events;";
-        let trial = Trial::start(&simulation, settings(), wide).await;
+        let (statements, job) = plan(wide, &[]);
+        let trial = Trial::running(&simulation, settings(), statements, stored(&job), None).await;
         let (text, numbers) = ("x".repeat(900_000), vec!["1e1999"; 1900].join(","));
         trial.send("events", [("1".into(), Some(format!(r#"{{"id":1,"a":"{text}","b":[{numbers}]}}"#)))]).await;
         send(&trial, 2..5).await;

@@ -187,3 +187,16 @@ async fn ledger(trial: &Trial) -> Vec<String> {
     }
     lines
 }
+
+#[test]
+fn a_plan_of_an_earlier_release_lets_no_view_pass_for_unread() {
+    let text = "CREATE SOURCE s (t TIMESTAMPTZ) WITH (topic = 's');
+        CREATE MATERIALIZED VIEW unread AS SELECT t, count(*) AS n FROM s GROUP BY t;
+        CREATE MATERIALIZED VIEW events AS SELECT * FROM s;
+        CREATE MATERIALIZED VIEW total AS SELECT count(*) AS n FROM events";
+    let earlier = crate::trial::as_of_0_3_0(&SqlJob::plan(text, None, 1).unwrap(), &[]);
+    let readers = |job: &SqlJob| Vec::from_iter(job.readers().unwrap().into_values());
+    let doubts = readers(&earlier);
+    assert!(doubts.len() == 2 && doubts.iter().all(|it| it.contains("weir upgrade")), "{doubts:?}");
+    assert_eq!(readers(&SqlJob::plan(text, Some(&earlier), 2).unwrap()), ["the view `total` reads it"]);
+}

@@ -64,7 +64,7 @@ pub fn as_of_0_3_0(job: &SqlJob, topics: &[&str]) -> SqlJob {
     let bytes = zstd::decode_all(&BASE64_STANDARD.decode(text).unwrap()[..]).unwrap();
     let ((plan, names, names_made, views, _), rest): (Head, _) = postcard::take_from_bytes(&bytes).unwrap();
     let mut plan = Plan::from_bytes(&plan).unwrap();
-    plan.provenance = None;
+    (plan.provenance, plan.readers) = (None, None);
     let bytes = [&postcard::to_stdvec(&(plan.to_bytes(), names, names_made, views, topics)).unwrap(), rest].concat();
     SqlJob::load(&format!("{heading}:{}", BASE64_STANDARD.encode(zstd::encode_all(&bytes[..], 0).unwrap()))).unwrap()
 }

@@ -36,6 +36,10 @@ pub struct Plan {
     /// The topics of the sources that say `repeats = 'allow'`. That changes no node.
     #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
     pub repeating_topics: BTreeSet<String>,
+    /// For each materialized view that others read, directly or through plain views, the first of those.
+    /// Plans of 0.2.0 and 0.3.0 do not say.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub readers: Option<BTreeMap<String, String>>,
 }
 
 /// Where the state of a job's parts comes from. Releases before 0.4.0 could build state from only some of a source's
@@ -48,6 +52,9 @@ pub struct Provenance {
     pub to_prove: BTreeMap<String, String>,
     /// Those that the upgrade takes back from the reserve.
     pub returning: BTreeSet<String>,
+    /// The sources that the upgrade puts in the place of one with the same topic and the same start.
+    #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
+    pub replacing: BTreeSet<String>,
     /// Whether no earlier release, and no job in Rust, has had a hand in the cluster's job. All parts are whole then.
     pub is_unbroken: bool,
     /// Whether the first parts of the job are those that the cluster began with.
@@ -191,7 +198,7 @@ pub struct Watermark {
 }
 
 /// The options `start_at` and `start_offsets`.
-#[derive(Clone, Serialize, Deserialize)]
+#[derive(Clone, PartialEq, Serialize, Deserialize)]
 pub enum Start {
     /// In each partition, the first record whose timestamp is at least so many milliseconds after 1970.
     At(i64),
@@ -240,8 +247,8 @@ pub struct Sink {
 
 impl Plan {
     pub(crate) fn empty() -> Self {
-        let (nodes, relations, sinks, provenance, repeating_topics) = Default::default();
-        Self { format: FORMAT, nodes, relations, sinks, provenance, repeating_topics }
+        let (nodes, relations, sinks, provenance, repeating_topics, readers) = Default::default();
+        Self { format: FORMAT, nodes, relations, sinks, provenance, repeating_topics, readers: Some(readers) }
     }
 
     /// Gives it the earliest format that has all of its nodes.

@@ -27,7 +27,15 @@ impl Default for Metrics {
         let (throttled_seconds, batches, errors, connections) = Default::default();
         let metrics = Metrics { waits: Histogram::new(WAIT_BUCKETS), throttled_seconds, batches, errors, connections };
         // A rate misses the first errors of a series that begins with them.
-        for code in [ErrorCode::NotEnoughReplicas, ErrorCode::RequestTimedOut, ErrorCode::InvalidRecord] {
+        for code in [
+            ErrorCode::NotEnoughReplicas,
+            ErrorCode::RequestTimedOut,
+            ErrorCode::InvalidRecord,
+            ErrorCode::InvalidTimestamp,
+            ErrorCode::MessageTooLarge,
+            ErrorCode::CorruptMessage,
+            ErrorCode::TopicAuthorizationFailed,
+        ] {
             metrics.add_errors(code, 0);
         }
         metrics

@@ -81,7 +81,7 @@ impl Stretch {
             let stream = StreamId { user: UserId::UNKNOWN, producer: ProducerId(producer) };
             Some(Placed {
                 offset: batch.base_offset(),
-                claim: Claim { stream, epoch, first: first as u32, records, checksum: 0 },
+                claim: Claim { stream, epoch, first: first as u32, records, checksum: 0, former_checksum: None },
             })
         };
         self.buffers.iter().flat_map(move |buffer| match buffer.note.is_empty() {

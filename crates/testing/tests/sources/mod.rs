@@ -10,6 +10,7 @@ mod planted;
 mod replaced;
 mod returning;
 mod security;
+mod turns;
 
 use weir::log::Record;
 

@@ -29,9 +29,6 @@ pub async fn story_with_moves(simulation: Simulation) {
         shape.job.memory_budget = 1 << 20;
         simulation.plant("pages-are-small");
     }
-    if simulation.chance(0.5) {
-        simulation.plant("every-share-is-large");
-    }
     let trial = Trial::start(&simulation, shape).await;
     if simulation.chance(0.5) {
         trial.input.quicken();

@@ -7,7 +7,7 @@ use weir_simulator::{PlantedBug, check_seeds};
 fn seeds_in_which_keys_move_all_the_time_pass() {
     let summary = check_seeds(0..60, story_with_moves);
     let of_state = ["sheet-is-kept", "kept-sheet-loses-a-new-key", "kept-sheet-loses-all-values", "page-is-split"];
-    for case in of_state.into_iter().chain(["workers-borrow-keys", "worker-takes-back-more-keys"]) {
+    for case in of_state.into_iter().chain(["workers-borrow-keys"]) {
         assert!(summary.passed == 1 || summary.reached.contains_key(case), "no seed reached {case}");
     }
 }

@@ -34,8 +34,8 @@ pub struct Reservation {
 pub struct Earlier {
     /// Where and when it began.
     pub reservation: Reservation,
-    /// The operator has said that no client will go from it to a later one.
-    pub is_drill: bool,
+    /// It is a drill, from which no client will go to a later one, or another record gives it its room.
+    pub needs_no_stride: bool,
 }
 
 impl fmt::Display for Reservation {
@@ -81,7 +81,7 @@ impl Earlier {
     fn passed(self, now_ms: u64) -> u64 {
         let Reservation { number, at_ms } = self.reservation;
         let is_clock_wrong = at_ms == 0 || now_ms + SKEW_MS < at_ms;
-        let least = if self.is_drill { ROOM.0 } else { STRIDE };
+        let least = if self.needs_no_stride { ROOM.0 } else { STRIDE };
         number.saturating_add(if is_clock_wrong { STRIDE } else { now_ms.saturating_sub(at_ms).clamp(least, ROOM.1) })
     }
 }
@@ -142,7 +142,7 @@ mod tests {
             let now_ms = if has_right_clocks { time_ms } else { clocks[below(6) as usize] };
             let reservation = catalog.reserve(&record, now_ms, below(u64::MAX));
             let is_drill = has_record && below(2) == 0;
-            record.extend(has_record.then_some(Earlier { reservation, is_drill }));
+            record.extend(has_record.then_some(Earlier { reservation, needs_no_stride: is_drill }));
 
             let waits_ms = if has_right_clocks { [0, 20 * DAY_MS as i64][below(2) as usize] } else { 0 };
             let succession = if below(4) == 0 { Succession::NothingLost } else { Succession::AfterLoss };

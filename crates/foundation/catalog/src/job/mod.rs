@@ -333,6 +333,14 @@ pub struct CompleteCheckpoint {
     pub is_committed_here: bool,
 }
 
+impl CompleteCheckpoint {
+    /// For a checkpoint that needs nothing but its manifest, which is confirmed already.
+    pub fn new(generation: Generation, checkpoint: Checkpoint) -> Self {
+        let (extents, seen) = Default::default();
+        Self { generation, checkpoint, extents, is_staged: false, seen, answers: None, is_committed_here: false }
+    }
+}
+
 impl JobCommand for CompleteCheckpoint {
     type Reply = Result<(), Refusal>;
 

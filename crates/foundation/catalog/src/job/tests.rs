@@ -20,15 +20,8 @@ fn running() -> (Fixture, [SessionId; 2]) {
 
 fn decision(generation: u64, epoch: u64, manifest: Span, state: &[Span]) -> CompleteCheckpoint {
     let checkpoint = Checkpoint { epoch: Epoch(epoch), manifest };
-    CompleteCheckpoint {
-        answers: None,
-        is_committed_here: false,
-        is_staged: false,
-        seen: BTreeSet::new(),
-        generation: Generation(generation),
-        checkpoint,
-        extents: state.iter().map(|it| it.extent).collect(),
-    }
+    let extents = state.iter().map(|it| it.extent).collect();
+    CompleteCheckpoint { extents, ..CompleteCheckpoint::new(Generation(generation), checkpoint) }
 }
 
 #[test]

@@ -32,7 +32,7 @@ pub(crate) struct Added {
     pub handed_over: Option<(Generation, String)>,
     /// As of the last tick.
     pub usage: JobUsage,
-    /// While it is stopped without a checkpoint, by which it would notice a loss: what its input had lost by then.
+    /// What its input had lost when it stopped without a checkpoint, if that was below cluster version 4.
     #[serde(default)]
     pub losses: Option<u64>,
 }

@@ -1,12 +1,14 @@
 //! Keeps an added job from filling the disks, with its own files or with records that only its hold keeps.
 //!
 //! A job beyond its budget is fenced, commits what it has decided, and stops. Its hold is lifted then, so retention goes
-//! on as if it were not there. If it is resumed and finds records gone, it fails as any job does.
+//! on as if it were not there. If it is resumed and finds records gone, it fails as any job does. The log remembers what it
+//! [held](crate::log::ReadHeldInputs), since the job's checkpoint may not show that.
 
 use std::collections::BTreeSet;
 
 use serde::{Deserialize, Serialize};
 use weir_runtime::faults::reached;
+use weir_runtime::version::ClusterVersion;
 
 use super::{JobId, JobSlot, Phase};
 use crate::log::OUTPUT_SINK;
@@ -75,7 +77,11 @@ impl Catalog {
         let slot = &self.jobs[job_id];
         let owes_tables = slot.writes_tables() && slot.ledger.head() < slot.job.latest_epoch();
         if !owes_tables && !slot.owes_output() || context.running_ms - since_ms >= STOPPING_MS {
-            self.jobs[job_id].added.losses = slot.job.latest.is_none().then(|| self.log.losses_of_input(job_id));
+            if self.plan.version >= ClusterVersion::FOURTH {
+                self.log.note_held_inputs(job_id);
+            } else {
+                self.jobs[job_id].added.losses = slot.job.latest.is_none().then(|| self.log.losses_of_input(job_id));
+            }
             self.log.lift_hold(job_id);
             self.restart_job(job_id, "the job has stopped".to_owned());
             self.set_phase(job_id, Phase::Stopped { cause });

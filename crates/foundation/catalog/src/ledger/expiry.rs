@@ -5,13 +5,13 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
-use super::{DIRECTORY, EPOCH_OFFSETS, EPOCHS, Floor, Floors, Ledger, Retention, TimeColumn};
+use super::{DIRECTORY, Floor, Floors, Ledger, OWN_TABLES, Retention, TimeColumn};
 use crate::job::Epoch;
 use crate::jobs::JobId;
 use crate::{Catalog, Context, JobCommand, JobQuery};
 
 /// The tables that say what has become of each record, and the list of views.
-const BOOKKEEPING: [&str; 5] = [EPOCHS, EPOCH_OFFSETS, DIRECTORY, "held", "rejects"];
+const BOOKKEEPING: [&str; 3] = [DIRECTORY, "held", "rejects"];
 /// A job in SQL has its sources' watermarks in this table. One in Rust may use the name for its own.
 pub const WATERMARKS: &str = "watermarks";
 
@@ -109,7 +109,7 @@ impl JobQuery for CanRetain {
 
 /// Whether the rows of the table with this name must never expire.
 pub fn is_bookkeeping(table: &str) -> bool {
-    BOOKKEEPING.contains(&table) || table == super::LOG_GAPS
+    BOOKKEEPING.contains(&table) || OWN_TABLES.contains(&table)
 }
 
 /// Makes the floor of the table with this stored name stand still.

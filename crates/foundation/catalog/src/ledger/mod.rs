@@ -42,7 +42,7 @@ pub use reading::{CountRuns, FloorUpdate, MeasureTables, ReadView, TableSize, Ta
 pub use refusal::Refusal;
 pub use run_set::{Readable, RunSet};
 pub use runs::{Bounds, File, Run, RunId};
-pub use schema::{ColumnSchema, ColumnType, DIRECTORY, EPOCH_OFFSETS, EPOCHS, LOG_GAPS, TableSchema};
+pub use schema::{ColumnSchema, ColumnType, DIRECTORY, EPOCH_OFFSETS, EPOCHS, LOG_GAPS, OWN_TABLES, TableSchema};
 pub(crate) use stored::StoredLedger;
 
 use crate::extents::{ExtentId, Extents};

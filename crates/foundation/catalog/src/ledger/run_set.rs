@@ -7,7 +7,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::iter::successors;
 use std::sync::Arc;
 
-use super::{Bounds, DIRECTORY, EPOCH_OFFSETS, EPOCHS, LOG_GAPS, NameLimits, Run, RunId, TableSchema};
+use super::{Bounds, DIRECTORY, NameLimits, OWN_TABLES, Run, RunId, TableSchema};
 use crate::job::Epoch;
 use crate::paged::PagedMap;
 
@@ -42,7 +42,7 @@ impl Readable {
                 readable.named.insert(epoch);
                 continue;
             };
-            for table in tables.iter().map(String::as_str).chain([EPOCHS, EPOCH_OFFSETS, LOG_GAPS, DIRECTORY]) {
+            for table in tables.iter().map(String::as_str).chain(OWN_TABLES).chain([DIRECTORY]) {
                 readable.named_for.entry(table.to_owned()).or_default().insert(epoch);
             }
         }

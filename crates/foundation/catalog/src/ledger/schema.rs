@@ -118,7 +118,7 @@ impl TableSchema {
     /// Checks that a job may declare this table.
     pub fn validate(&self) -> Result<(), String> {
         check_name(&self.name)?;
-        if self.name.ends_with("_changes") || [EPOCHS, EPOCH_OFFSETS, LOG_GAPS].contains(&self.name.as_str()) {
+        if self.name.ends_with("_changes") || OWN_TABLES.contains(&self.name.as_str()) {
             return Err("the ledger uses that name itself; choose another".into());
         }
         if self.columns.is_empty() || self.key_columns > self.columns.len() {
@@ -174,6 +174,8 @@ pub const EPOCH_OFFSETS: &str = "epoch_offsets";
 pub const DIRECTORY: &str = "weir_sql_views";
 /// The table of the log offsets that were passed over after a loss.
 pub const LOG_GAPS: &str = "log_gaps";
+/// The tables that the ledger itself keeps for every job.
+pub const OWN_TABLES: [&str; 3] = [EPOCHS, EPOCH_OFFSETS, LOG_GAPS];
 
 /// PostgreSQL's clients expect names of at most 63 bytes, and `_changes` takes 8.
 const LONGEST_NAME: usize = 55;

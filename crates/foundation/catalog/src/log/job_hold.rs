@@ -7,7 +7,7 @@ use serde::{Deserialize, Serialize};
 use super::{Log, PartitionId, Topic};
 use crate::job::Generation;
 use crate::jobs::JobId;
-use crate::{Catalog, Context, JobCommand};
+use crate::{Catalog, Context, JobCommand, JobQuery};
 
 /// The group whose offsets keep retention from passing what the first job may still read.
 pub const JOB_HOLD: &str = "hold:job";
@@ -53,6 +53,14 @@ impl Log {
         }
     }
 
+    /// Notes what the topics of an added job that stops have lost so far.
+    pub(crate) fn note_held_inputs(&mut self, job_id: JobId) {
+        for (name, _) in self.layout.rules.inputs_of(job_id) {
+            let now = self.losses_of(name);
+            self.held_inputs.entry(job_id).or_default().entry(name.clone()).or_insert(now);
+        }
+    }
+
     /// Lets retention and compaction go on as if the added job were not there.
     pub(crate) fn lift_hold(&mut self, job_id: JobId) {
         self.end_promise(job_id);
@@ -69,6 +77,7 @@ impl Log {
     pub(crate) fn forget_reader(&mut self, job_id: JobId) {
         self.lift_hold(job_id);
         self.lifted.remove(&job_id);
+        self.held_inputs.remove(&job_id);
         self.change_rules(|rules| rules.replace_inputs(job_id, BTreeMap::new()));
     }
 
@@ -136,9 +145,15 @@ impl Log {
 
     /// A number that changes whenever records of a job's topics expire, are deleted, or are compacted.
     pub(crate) fn losses_of_input(&self, job_id: JobId) -> u64 {
-        let topics = self.layout.rules.inputs_of(job_id).filter_map(|(name, _)| self.layout.topics.get(name));
-        let partitions = topics.flat_map(Topic::ids).map(|id| &self.partitions[id.0 as usize]);
-        partitions.flat_map(|it| [it.bounds.start as u64, it.segments.compactions]).fold(0, u64::wrapping_add)
+        let losses = self.layout.rules.inputs_of(job_id).flat_map(|(name, _)| self.losses_of(name));
+        losses.flat_map(|it| [it.start as u64, it.compactions]).fold(0, u64::wrapping_add)
+    }
+
+    /// Those of each partition of a topic.
+    fn losses_of(&self, topic: &str) -> Vec<Losses> {
+        let ids = self.layout.topics.get(topic).into_iter().flat_map(Topic::ids);
+        let partitions = ids.map(|id| &self.partitions[id.0 as usize]);
+        partitions.map(|it| Losses { start: it.bounds.start, compactions: it.segments.compactions }).collect()
     }
 
     /// About how many bytes one copy of a topic's records takes.
@@ -174,7 +189,47 @@ impl JobCommand for NarrowJobHold {
             log.groups.keep_only(&job_id.hold(), &kept);
             if !job.awaits_upgrade() {
                 log.end_promise(job_id);
+                log.held_inputs.remove(&job_id);
             }
         }
+    }
+}
+
+/// What a partition has lost so far.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub(super) struct Losses {
+    /// The records before this offset have expired.
+    start: i64,
+    compactions: u64,
+}
+
+/// One partition of a topic that the log has stopped holding for a job. One that was added later began at 0.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct HeldPartition {
+    /// Where it began when the job stopped.
+    pub start: i64,
+    /// Whether it has been compacted since.
+    pub is_compacted: bool,
+}
+
+/// Asks what the log held of each topic of an added job when that stopped, unless it has completed a checkpoint since.
+///
+/// A checkpoint does not show every loss: it may lack a topic that an upgrade has just added, and it excuses the gaps that
+/// a compacted topic had at the job's first read.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct ReadHeldInputs;
+
+impl JobQuery for ReadHeldInputs {
+    type Reply = BTreeMap<String, Vec<HeldPartition>>;
+
+    fn answer_for(&self, job_id: JobId, Catalog { log, .. }: &Catalog) -> Self::Reply {
+        let compare = |(topic, before): (&String, &Vec<Losses>)| {
+            let partitions = log.losses_of(topic).into_iter().enumerate().map(|(number, now)| {
+                let Losses { start, compactions } = before.get(number).copied().unwrap_or_default();
+                HeldPartition { start, is_compacted: now.compactions > compactions }
+            });
+            (topic.clone(), partitions.collect())
+        };
+        log.held_inputs.get(&job_id).into_iter().flatten().map(compare).collect()
     }
 }

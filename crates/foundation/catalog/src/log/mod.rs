@@ -63,7 +63,7 @@ pub use groups::{
     HOLD_PREFIX, IsCommitted, ListGroups, Origin, Sender, SubscribeHold,
 };
 pub use index::{Bounds, Entry, FindRecords, Page, Want};
-pub use job_hold::{JOB_HOLD, NarrowJobHold, is_job_hold};
+pub use job_hold::{HeldPartition, JOB_HOLD, NarrowJobHold, ReadHeldInputs, is_job_hold};
 pub use lateness::{Late, Write};
 pub use layout::{Broker, BrokerId, Glance, Layout, LayoutVersion, PartitionId, Survey, Topic};
 pub use order::{Chronicle, KeepOrder, LatestStamp, ReadChronicles, Stamp};
@@ -124,6 +124,9 @@ pub struct Log {
     /// The added jobs that keep no record from going, though their topics stay theirs.
     #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
     lifted: BTreeSet<JobId>,
+    /// What those jobs' topics had lost by then. It is kept until the job has resumed and completed a checkpoint.
+    #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
+    held_inputs: BTreeMap<JobId, BTreeMap<String, Vec<job_hold::Losses>>>,
     history: retention::History,
     spreading: spread::Spreading,
     /// How long the cluster has run. Things expire by this, so that a wall clock that leaps ahead deletes nothing.

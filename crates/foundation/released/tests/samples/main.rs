@@ -23,7 +23,7 @@ use weir_runtime::version::ClusterVersion;
 use weir_runtime::{Sampler, tagged};
 
 /// The newest cluster version that a release has had. Its samples, and all earlier ones, never change again.
-const RELEASED: u16 = 2;
+const RELEASED: u16 = 3;
 
 /// Each type's line, by its name.
 type Lines = BTreeMap<String, String>;

@@ -4,7 +4,6 @@ use std::sync::Arc;
 use bytes::Bytes;
 use tokio::sync::{Semaphore, mpsc};
 
-use super::tag::knows_no_deployments;
 use super::{NO_REPLY, Origin, Realm, SEND_QUEUE, Service, decode, drain, encode, origin, realm_of};
 use crate::{Address, Connection, Host};
 
@@ -47,12 +46,11 @@ async fn converse<S, Answer>(
     Answer: Future<Output = (S::Reply, Vec<Bytes>)> + 'static,
 {
     let (replies, queued) = mpsc::channel(SEND_QUEUE);
-    let room = Arc::new(Semaphore::new(MOST_REQUESTS));
+    let (realm, room) = (realm_of::<S>(cluster), Arc::new(Semaphore::new(MOST_REQUESTS)));
     let take_requests = async {
         loop {
             let permit = room.clone().acquire_owned().await.ok()?;
             let frame = receiver.receive().await.ok()?;
-            let realm = if knows_no_deployments(cluster, &frame) { cluster } else { realm_of::<S>(cluster) };
             if origin(S::TAG, realm, &mut &frame[..]) == Origin::OtherVersion {
                 // This tells the caller our version, and it then hangs up.
                 replies.send(encode::<S>(realm, NO_REPLY, &(), Vec::new())).await.ok()?;

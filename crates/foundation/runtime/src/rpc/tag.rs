@@ -35,13 +35,6 @@ pub fn greet(tag: [u8; 4], realm: Realm, message: &mut Vec<u8>) {
     message.put_u16(newest.0);
 }
 
-/// Whether `frame` is from a build that cannot name a deployment of `cluster`. A restored job's program may be of one.
-pub(super) fn knows_no_deployments(cluster: Realm, frame: &[u8]) -> bool {
-    let Some(mut greeting) = frame.get(4..GREETING_BYTES) else { return false };
-    let (mark, _oldest, newest) = (greeting.get_u64(), greeting.get_u16(), greeting.get_u16());
-    mark == cluster.mark() && ClusterVersion(newest) == ClusterVersion::FIRST
-}
-
 /// Takes what [`greet`] has put at the front of `frame`. Another version is reported in the log.
 pub fn origin(tag: [u8; 4], realm: Realm, frame: &mut impl Buf) -> Origin {
     let (Ok(found), Ok(found_realm)) = (frame.try_get_u32(), frame.try_get_u64()) else { return Origin::Stranger };

@@ -12,8 +12,8 @@ use super::retry::LEAST_PATIENCE;
 use super::{Bucket, ObjectError, READS_IN_FLIGHT};
 use crate::blocks;
 
-/// Up to this many unwanted blocks (128 KiB) are read to save a request.
-const WIDEST_GAP: u64 = 32;
+/// Up to this many unwanted blocks (512 KiB) are read to save a request. They arrive in less time than a request takes to begin.
+const WIDEST_GAP: u64 = 128;
 /// A longer read (4 MiB) is cut up, so that it runs in parallel and a failure repeats little of it.
 const MOST_BLOCKS: u64 = 1024;
 /// Bytes can be damaged on their way, too.

@@ -7,6 +7,7 @@ use std::rc::Rc;
 
 use async_trait::async_trait;
 use weir_catalog::extents::Span;
+use weir_runtime::Host;
 use weir_simulator::check_seeds;
 use weir_store::{Bucket, ObjectError, Objects};
 
@@ -50,6 +51,20 @@ async fn with_cache(
     (capacity, bytes): (u64, Bytes),
     story: impl AsyncFnOnce(Store, Span, Rc<Counting>) + 'static,
 ) {
+    with_bucket(simulation, bytes, async move |host, store, bucket, object, objects| {
+        let store = store.with_own_bucket(bucket).with_cache(capacity);
+        host.sleep(SECOND).await;
+        story(store, object, objects).await;
+    })
+    .await;
+}
+
+/// The same with no cache.
+async fn with_bucket(
+    simulation: &Simulation,
+    bytes: Bytes,
+    story: impl AsyncFnOnce(Host, Store, Bucket, Span, Rc<Counting>) + 'static,
+) {
     let cluster = SimulatedCluster::start(simulation, 3).await;
     cluster.found(Default::default()).await;
     let (host, objects) = (simulation.machine("reader").client("reader").host(), Rc::new(Counting::default()));
@@ -59,9 +74,7 @@ async fn with_cache(
         let store = Store::new(host.clone(), meta.clone());
         let bucket = Bucket::new(host.clone(), meta, store.clone(), objects.clone());
         let written = bucket.write_parts(&[bytes]).await;
-        let store = store.with_own_bucket(bucket).with_cache(capacity);
-        host.sleep(SECOND).await;
-        story(store, written.span, objects).await;
+        story(host, store, bucket, written.span, objects).await;
     };
     own.spawn(process).await;
 }
@@ -103,6 +116,22 @@ fn reading_an_object_once_in_small_steps_takes_a_request_for_each_4_mib_and_read
                     store.read(object.slice(start..start + 50_000)).await.unwrap();
                 }
                 assert_eq!(bucket.gets.get(), 3);
+            }
+        })
+        .await;
+    });
+}
+
+#[test]
+fn without_a_cache_spans_within_512_kib_of_each_other_share_a_request() {
+    check_seeds(0..2, async |simulation| {
+        let bytes = pattern(1, 2_000_000);
+        with_bucket(&simulation, bytes.clone(), async move |_, _, bucket, object, objects| {
+            for (step, requests) in [(500_000, 1), (600_000, 3)] {
+                let starts = [0, step, 2 * step];
+                let read = bucket.read_many(&starts.map(|start| object.slice(start..start + 100))).await.unwrap();
+                assert_eq!(read, starts.map(|start| bytes.slice(start as usize..start as usize + 100)));
+                assert_eq!(objects.gets.take(), requests);
             }
         })
         .await;

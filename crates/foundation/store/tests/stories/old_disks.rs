@@ -551,17 +551,7 @@ async fn lose_unwitnessed_checkpoint(simulation: Simulation, wait: Duration, cap
     let generation = meta.execute(ClaimJob(ReleaseId::default())).await.unwrap();
     let complete = async |epoch, manifest| {
         let checkpoint = Checkpoint { epoch: Epoch(epoch), manifest };
-        meta.execute(CompleteCheckpoint {
-            answers: None,
-            is_committed_here: false,
-            generation,
-            checkpoint,
-            extents: Default::default(),
-            is_staged: false,
-            seen: [].into(),
-        })
-        .await
-        .unwrap();
+        meta.execute(CompleteCheckpoint::new(generation, checkpoint)).await.unwrap();
     };
     let (first, second) = (write_alone(&store, pattern(1, 9000)).await, write_alone(&store, pattern(2, 9000)).await);
     complete(1, first.span).await;

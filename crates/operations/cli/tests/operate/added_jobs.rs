@@ -251,9 +251,38 @@ fn a_job_that_stopped_before_its_first_checkpoint_skips_nothing_in_silence() {
     );
     site.lists("*words*has stopped*");
     site.run(r#"weir set retention 5s --dir data --delete; becomes 0 'kcat -b "$KAFKA" -C -t sales -eq | wc -l'"#);
-    // Whether it had completed a checkpoint is a matter of timing.
-    let resumed = site.run("weir job set --dir data words --disk-mib 500 2>&1 || true");
-    if !resumed.contains("some of its input has expired") {
-        site.lists("*words*Nothing was skipped*");
-    }
+    site.run("weir job set --dir data words --disk-mib 500");
+    site.lists("*words*Nothing was skipped*");
+}
+
+#[test]
+fn a_source_that_an_upgrade_adds_just_before_the_job_stops_skips_nothing_in_silence() {
+    let mut site = shop();
+    // The job's only machine is down, so the new program completes no checkpoint.
+    site.run(
+        r#"view 'notes (words text)' notes 'noted AS SELECT count(*) AS n FROM notes' > notes.sql
+        add maker notes.sql; weir job remove --dir data maker --delete; cat big.sql notes.sql > more.sql
+        head -c 6000000 /dev/urandom | base64 -w 1000 | sed 's/.*/1|{"words": "&"}/' | send notes
+        weir job set --dir data big --machines m3 --disk-mib 2
+        kill -9 $(weir status --dir data | awk '$1 == "m3" && $2 == "machine" { print $3 }')"#,
+    );
+    site.lists("*big*no coordinator leads it*");
+    site.run(
+        r#"becomes '*fits*' 'weir upgrade --dir data --name big --job more.sql --check'
+        weir upgrade --dir data --name big --job more.sql > /dev/null 2>&1 & UPGRADE=$!
+        becomes '*more.sql*' 'weir job list --dir data --json'; kill $UPGRADE
+        weir set retention 5s --dir data --delete"#,
+    );
+    site.lists("*has stopped*");
+    site.run(
+        r#"weir up --dir data; connect; becomes 0 'kcat -b "$KAFKA" -C -t notes -eq | wc -l'
+        weir set retention 1day --dir data; echo '1|{"words": "new"}' | send notes
+        weir job set --dir data big --disk-mib 500
+        outcome() { weir job list --dir data | grep -o 'Nothing was skipped' || ask 'SELECT n FROM big.noted'; }
+        becomes '@(Nothing was skipped|1)' outcome"#,
+    );
+    assert_eq!(site.run("outcome"), "Nothing was skipped");
+    site.run("weir skip-lost --dir data --name big notes");
+    site.answers("SELECT n FROM big.noted", "1");
+    assert_eq!(site.ask("SELECT sum(next_offset - first_offset) FROM big.log_gaps WHERE topic = 'notes'"), "8000");
 }

@@ -331,3 +331,21 @@ fn the_ledger_of_a_closed_cluster_is_verified_as_far_as_it_has_got() {
     let verdict = site.weir("verify --dir old --patience 20s");
     assert!(verdict.starts_with("Every bill is right") && verdict.contains("is closed"), "{verdict}");
 }
+
+#[test]
+fn a_program_that_was_deployed_from_two_folders_is_restored() {
+    let site = Site::new();
+    let [first, second] = ["first", "second"].map(|folder| {
+        fs::create_dir(site.path(folder)).unwrap();
+        next_program(&site.path(folder))
+    });
+    site.weir(&format!("up --dir live {PILOT} --job {}", first.display()));
+    site.weir("savepoint take before --dir live");
+    site.weir(&format!("upgrade --dir live --job {}", second.display()));
+    site.weir("backup --dir live --to backup");
+    site.destroy("live");
+    [first, second].iter().for_each(|program| fs::remove_file(program).unwrap());
+
+    site.weir("restore --dir new --from backup");
+    site.weir("savepoint export --dir new before exported");
+}

@@ -48,6 +48,8 @@ fn a_moment_from_before_a_mistake_has_all_that_the_mistake_deleted() {
     let moments = site.moments();
     assert!(moments.len() >= 2 && site.json("restore --from backup --list")["keep"] == "1s:1h", "{moments:?}");
     assert_eq!(site.json(&format!("restore --from backup --check --at {}", moments[0]))["is_final"], false);
+    // The time that is printed names its moment, and not the one before.
+    assert!(site.weir("restore --from backup --check").contains(moments.last().unwrap()));
 
     let told = site.weir(&format!("restore --dir before --from backup --at {before}"));
     assert!(told.contains("offsets and epochs jump") && told.contains("where the newest moment ends"), "{told}");
@@ -56,6 +58,8 @@ fn a_moment_from_before_a_mistake_has_all_that_the_mistake_deleted() {
     assert_eq!(site.json("restore --from backup --check")["is_final"], true);
 
     fail(&site.0, "restore --dir none --from backup --at 2001-01-01T01:00:00+01:00", "has no moment at or before");
+    fail(&site.0, "restore --dir live/m1 --from backup", "holds a machine");
+    fail(&site.0, "restore --dir ./backup --from backup", "the backup's own folder");
     fail(&site.0, "restore --dir none --from backup --at yesterday", "write it like");
     fail(&site.0, "backup --dir live --to backup --keep 1h:10s", "how often comes first");
     for shorter in ["1s:1m", "1m:1day", "none"] {

@@ -19,6 +19,7 @@ mod next_release;
 mod numbers;
 mod odd_input;
 mod old_files;
+mod older_releases;
 mod parking;
 mod programs;
 mod rehearsals;

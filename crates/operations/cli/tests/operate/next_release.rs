@@ -18,16 +18,19 @@ use crate::operate::upgrade::{layout, wait_until};
 
 /// A copy of `weir` that stands for one so many releases on.
 pub fn later_release(files: &Path, releases_on: u8) -> PathBuf {
-    let (path, stamp) = (files.join(format!("weir-{releases_on}")), b"weir-releases-on: 0");
+    stamped(files, char::from(b'0' + releases_on))
+}
+
+/// A copy of `weir` that has the cluster versions for which `Versions::own` takes this `digit`.
+pub fn stamped(files: &Path, digit: char) -> PathBuf {
+    let (path, stamp) = (files.join(format!("weir-{digit}")), b"weir-releases-on: 0");
     let place = fs::read(WEIR).unwrap().windows(stamp.len()).position(|bytes| bytes == stamp).unwrap();
     // This process must never have it open for writing while another thread starts a program.
     assert!(Command::new("cp").arg(WEIR).arg(&path).status().unwrap().success());
-    let mut digit = Command::new("sh");
-    digit.arg("-c").arg(format!(
-        "printf {releases_on} | dd of=\"$0\" bs=1 seek={} conv=notrunc status=none",
-        place + stamp.len() - 1
-    ));
-    assert!(digit.arg(&path).status().unwrap().success());
+    let mut edit = Command::new("sh");
+    edit.arg("-c")
+        .arg(format!("printf {digit} | dd of=\"$0\" bs=1 seek={} conv=notrunc status=none", place + stamp.len() - 1));
+    assert!(edit.arg(&path).status().unwrap().success());
     path
 }
 
@@ -97,7 +100,7 @@ fn a_cluster_goes_to_the_next_release_and_back_and_forward_again_under_load() {
         cluster.kill("m3").unwrap();
         assert!(up().status.success());
         wait_until(|| !plan().contains("restarts"));
-        assert!(plan().contains("cluster version 3\nA newer Weir runs on m1, m2, m3."), "{}", plan());
+        assert!(plan().contains("cluster version 4\nA newer Weir runs on m1, m2, m3."), "{}", plan());
 
         install(WEIR.as_ref());
         restart();

@@ -77,7 +77,7 @@ fn a_newer_bucket_closes_them() {
     stays_closed_until_it_is_reincarnated(&site, contents);
 }
 
-/// A program that was built with 0.2.0 does not ask. Nor does one that is lost, which stands in for it here.
+/// The program is lost here, so it cannot ask.
 #[test]
 fn a_newer_database_closes_them_though_the_jobs_program_does_not_ask_it() {
     let (_server, site) = with_database();

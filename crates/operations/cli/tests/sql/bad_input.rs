@@ -34,6 +34,8 @@ fn bad_statements_get_their_states() {
         client.fails(sql, "25006");
     }
     assert!(!file.exists());
+    let refused = client.query("GRANT SELECT ON bills TO analyst");
+    assert!(refused.state() == "25006" && format!("{:?}", refused.error).contains("weir user"), "{:?}", refused.error);
     for (sql, state) in [
         ("SELEC 1", "42601"),
         ("SELECT 'open", "42601"),

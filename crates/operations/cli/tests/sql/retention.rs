@@ -185,3 +185,23 @@ fn a_views_rows_expire_by_any_kind_of_time_and_a_new_view_of_its_name_has_no_flo
     succeed(&dir, "table retain events --name other --by t --for 3days --delete --dir data");
     assert_eq!(client.row("SELECT (SELECT count(*) FROM other.events), (SELECT count(*) FROM events)"), "3|5");
 }
+
+#[test]
+fn a_floor_goes_by_the_views_that_name_its_view_whichever_steps_they_share() {
+    let dir = tempfile::tempdir().unwrap();
+    let mut shell = Shell::start(dir.path(), dir.path(), &dir.path().join("data"));
+    let job = "CREATE SOURCE r (id BIGINT, t TIMESTAMPTZ) WITH (topic = 'r');
+        CREATE MATERIALIZED VIEW events AS SELECT * FROM r;
+        CREATE VIEW even AS SELECT * FROM events WHERE id % 2 = 0;
+        CREATE MATERIALIZED VIEW counted AS SELECT count(*) AS n FROM even;
+        CREATE MATERIALIZED VIEW recent AS SELECT t, count(*) AS n FROM r GROUP BY t;
+        CREATE MATERIALIZED VIEW twin AS SELECT t, count(*) AS n FROM r GROUP BY t;";
+    std::fs::write(dir.path().join("job.sql"), job).unwrap();
+    succeed(&dir, "up --dir data --job job.sql --machines 1 --interval 500ms");
+    let send =
+        r#"for id in 0 4; do echo "$id|{\"id\": $id, \"t\": \"$(date -u -d "$id days ago" +%FT%TZ)\"}"; done | send r"#;
+    shell.run(&format!("{HELPERS}connect; {send}; wait_for 2\n"));
+    fail(&dir, "table retain events --by t --for 3days --delete --dir data", "the view `counted` reads it");
+    succeed(&dir, "table retain recent --by t --for 3days --delete --dir data");
+    assert_eq!(shell.run("ask 'SELECT (SELECT count(*) FROM recent), count(*) FROM twin'\n").trim(), "1|2");
+}

@@ -4,16 +4,20 @@ use std::path::{Path, PathBuf};
 use std::rc::Rc;
 
 use anyhow::{Context, Result, bail, ensure};
-use weir::program::OWN_IMAGE;
+use bytes::Bytes;
+use weir::program::{OBSOLETE, OWN_IMAGE};
 use weir::{Connections, S3Objects};
 use weir_backup::{Backup, Heir, Place, Restore, Summary};
+use weir_catalog::JobQuery;
+use weir_catalog::job::{JobRelease, Program, Release};
+use weir_catalog::jobs::JobId;
 use weir_catalog::plan::Duty;
 use weir_catalog::settings::Found;
 use weir_runtime::{Durability, real};
 
 use super::systems::{Shared, Systems};
 use crate::config::{remember_founding, remember_plan};
-use crate::machine::{Succession, copy_of, digest_of, id_of_folder};
+use crate::machine::{Succession, copy_of, digest_of, id_of_folder, is_obsolete};
 use crate::{Config, Machine, Role, Settings, computer};
 
 /// Why a backup that was final is not taken so.
@@ -37,6 +41,8 @@ pub struct RestoreOptions {
     pub trusts_copy: bool,
     /// The backup may lack objects that the original's bucket had lost.
     pub accepts_lost_objects: bool,
+    /// See [`Heir::program`]. Its file is on this computer.
+    pub program: Option<Program>,
 }
 
 impl RestoreOptions {
@@ -53,6 +59,7 @@ impl RestoreOptions {
             is_drill,
             trusts_copy,
             accepts_lost_objects,
+            program: self.program.clone(),
             attempt,
             register,
         }
@@ -65,6 +72,21 @@ fn is_in_place(backup: &Backup, config: &Config) -> bool {
     let mut brokers = original.map(Machine::described_in).filter(|it| it.roles.contains(&Role::Log));
     let own = config.addresses(Role::Log);
     backup.circumstances().folder.is_none() && brokers.any(|it| own.contains(&it.address(Role::Log)))
+}
+
+fn release_in(backup: &Backup) -> Release {
+    JobRelease.answer_for(JobId::FIRST, backup.catalog())
+}
+
+/// Fails unless the job of `backup` runs a file, which another can replace.
+fn check_has_program(backup: &Backup) -> Result<()> {
+    let Release { program, next, .. } = release_in(backup);
+    ensure!(backup.catalog().plan.wanted.workers() > 0, "the backup has no job. Nothing was changed. Leave out --job");
+    ensure!(
+        program.iter().chain(&next).all(|program| program.plan.is_none()),
+        "the backup's job is in SQL, which `weir` itself runs. Nothing was changed. Leave out --job"
+    );
+    Ok(())
 }
 
 /// What a restore has made.
@@ -96,6 +118,8 @@ pub(crate) struct Filling<'a> {
     /// What the new cluster would take from others, unless the operator has allowed that.
     shared: Vec<Shared>,
     own_group: Option<String>,
+    /// See [`Heir::program`].
+    program: Option<Program>,
     is_doubted: bool,
     keeps_machines: bool,
 }
@@ -126,6 +150,9 @@ impl<'a> Filling<'a> {
             config.workers() > 0 || backup.catalog().plan.wanted.workers() == 0,
             "the backup has a job, which needs at least one worker. Nothing was changed"
         );
+        if heir.program.is_some() {
+            check_has_program(backup)?;
+        }
         let kept = backup.catalog().plan.settings.as_ref().context("the cluster was never founded")?;
         let (settings, original) = Settings::from_catalog(kept);
         let systems = Systems { original, catalog: backup.catalog() };
@@ -178,6 +205,7 @@ impl<'a> Filling<'a> {
             bucket,
             shared,
             own_group,
+            program: heir.program,
             is_doubted,
             keeps_machines,
         };
@@ -212,11 +240,12 @@ impl<'a> Filling<'a> {
 
     /// Fills the machines' folders, in which each process has an empty one of its own.
     pub async fn fill(self) -> Result<Restored> {
+        // The others fetch them from the first.
+        self.write_programs(&self.machines[0].1).await?;
+        self.refuse_obsolete_program(&self.machines[0].1)?;
         let stores = self.machines.iter().filter(|(machine, _)| machine.roles.contains(&Role::Store));
         let stores = stores.map(|(machine, dir)| (machine.name.as_str(), real::folder(&dir.join(Role::Store.name()))));
         self.restore.fill_stores(&Vec::from_iter(stores)).await?;
-        // The others fetch them from the first.
-        self.write_programs(&self.machines[0].1).await?;
         if let Some(bucket) = &self.bucket {
             self.restore.fill_bucket(bucket).await?;
         }
@@ -251,14 +280,34 @@ impl<'a> Filling<'a> {
     async fn write_programs(&self, dir: &Path) -> Result<()> {
         // A machine copies the running `weir` by itself.
         let own = digest_of(OWN_IMAGE.as_ref())?;
-        for program in self.backup.programs().filter(|program| program.digest != own) {
-            let (file, copy) = (self.backup.read_program(&program).await?, copy_of(&program, dir)?);
-            let (folder, name) = copy.parent().zip(copy.file_name()).expect("a copy lies in a folder");
-            std::fs::create_dir_all(folder)?;
-            real::folder(folder).create(&name.to_string_lossy()).await?.append(vec![file], Durability::Synced).await?;
-            crate::private::restrict(&copy)?;
-            copy.ancestors().take(3).try_for_each(crate::sync_parent)?;
+        // Programs that were deployed from different folders may share a copy.
+        let is_lacking =
+            |program: &Program| program.digest != own && !copy_of(program, dir).is_ok_and(|it| it.exists());
+        for program in self.backup.programs().filter(is_lacking) {
+            write_copy(&program, self.backup.read_program(&program).await?, dir).await?;
         }
+        let Some(program) = self.program.as_ref().filter(|program| is_lacking(program)) else { return Ok(()) };
+        let file = std::fs::read(&program.path).with_context(|| format!("cannot read {}", program.path))?;
+        write_copy(program, file.into(), dir).await
+    }
+
+    /// Only the program itself can say what it was built with, so this needs its copy in `dir`.
+    fn refuse_obsolete_program(&self, dir: &Path) -> Result<()> {
+        let Release { program, next, .. } = release_in(self.backup);
+        let mut copies = program.iter().chain(&next).flat_map(|program| copy_of(program, dir));
+        ensure!(
+            self.program.is_some() || !copies.any(|copy| is_obsolete(&copy).unwrap_or(false)),
+            "{OBSOLETE}. Nothing was restored. Build the job again, and add --job PATH. For billing, PATH is this `weir`"
+        );
         Ok(())
     }
+}
+
+async fn write_copy(program: &Program, file: Bytes, dir: &Path) -> Result<()> {
+    let copy = copy_of(program, dir)?;
+    let (folder, name) = copy.parent().zip(copy.file_name()).expect("a copy lies in a folder");
+    std::fs::create_dir_all(folder)?;
+    real::folder(folder).create(&name.to_string_lossy()).await?.append(vec![file], Durability::Synced).await?;
+    crate::private::restrict(&copy)?;
+    Ok(copy.ancestors().take(3).try_for_each(crate::sync_parent)?)
 }

@@ -1,5 +1,7 @@
 //! Changing the shape of a running cluster, and seeing how far that has got.
 
+mod rolling;
+
 use std::collections::BTreeSet;
 use std::time::Duration;
 
@@ -20,6 +22,7 @@ use weir_meta::Meta;
 pub use weir_meta::Overtaken;
 use weir_runtime::version::{ClusterVersion, Versions};
 
+pub use self::rolling::check_rolling_upgrade;
 use crate::job::{UNANSWERED, check_systems, query, refuse_if_closed};
 use crate::machine::{PROSPECTS_PATH, Prospects, Site};
 use crate::status::{PROBE_PATIENCE, QUORUM_PATIENCE, ask_coordinators};

@@ -11,11 +11,13 @@ use serde::de::DeserializeOwned;
 use weir_catalog::job::{ImportProgress, ImportState};
 use weir_catalog::plan::{Duty, Flaw, Plan, PlannedMachine, ReadPlan, Survival};
 use weir_catalog::settings::Found;
+use weir_catalog::versions::ListBuilds;
 use weir_meta::{Meta, Voters};
 use weir_runtime::real;
-use weir_runtime::version::ClusterVersion;
+use weir_runtime::version::{ClusterVersion, Versions};
 
 use super::{Config, Machine, Node, Role, Settings};
+use crate::status::QUORUM_PATIENCE;
 
 /// In a machine's folder, the last plan that it heard of. It lets the machine start without a quorum.
 const PLAN_FILE: &str = "plan";
@@ -70,6 +72,14 @@ impl Config {
             };
             // The answer may wait for the cluster's bucket or database.
             host.timeout(ASKING_PATIENCE * 4, asked).await.context("cannot reach the cluster: see `weir status`")?
+        })
+    }
+
+    /// Asks the voters what the job's running program was built with, if they can be asked from here. This blocks too.
+    pub fn build_of_program(&self) -> Option<Versions> {
+        real::run_as(".".as_ref(), self.operator_credentials().ok()?, async |host| {
+            let voters = Voters::of(&host, &self.tool());
+            host.timeout(QUORUM_PATIENCE, voters.query(ListBuilds)).await.ok()?.ok()?.program
         })
     }
 

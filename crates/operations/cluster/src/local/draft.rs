@@ -16,6 +16,8 @@ const DRAFT_FILE: &str = "cluster.toml.unfinished";
 
 /// Makes `dir` ready for a new cluster. Gives its real path, and a lock that keeps other commands out.
 pub(super) fn take_folder(dir: &Path) -> Result<(PathBuf, fs::File)> {
+    let is_machine = dir.is_dir() && crate::machine::holds_machine(dir)?;
+    ensure!(!is_machine, "{} holds a machine: choose another folder", dir.display());
     crate::private::adopt_folder(dir).with_context(|| format!("cannot create {}", dir.display()))?;
     // Another command's draft must not be taken for one that was given up.
     let turn = fs::File::open(dir)?;

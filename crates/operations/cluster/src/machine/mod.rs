@@ -43,10 +43,10 @@ pub use gauge::Reading;
 pub(crate) use incarnation::outdate_copies;
 pub use incarnation::{Succession, id_of_folder, keep_outdating_copies, reincarnate, renew_copied_number};
 use ownership::Owner;
-pub(crate) use ownership::{is_folder, is_of_first_release};
+pub(crate) use ownership::{holds_machine, is_folder, is_of_first_release};
 use programs::Programs;
-pub(crate) use programs::download_program;
 pub use programs::{PIECE_PATH, Piece, ProgramReport, check_versions, copy_of, digest_of, is_weir, sql};
+pub(crate) use programs::{download_program, is_obsolete};
 pub use requests::{Requests, Unanswered};
 pub use restart::own_command;
 pub use restore::restore;
@@ -57,6 +57,7 @@ pub use site::{
 use supervisor::{Code, Program};
 pub use tallies::publish_metrics;
 
+use crate::changes::check_rolling_upgrade;
 use crate::config::{remember_founding, remember_plan, remembered_plan, remembered_version};
 use crate::process::LOCAL_VARIABLE;
 use crate::{Config, Machine, Node, Role};
@@ -162,7 +163,9 @@ pub fn check(config_path: &Path, name: &str, dir: &Path, is_insecure: bool) -> R
     let (plan, builds) =
         answer.ok().context("the voters do not answer this `weir`: it may have another format, or credentials")?;
     Versions::own().check(plan.version)?;
-    builds?.program.map_or(Ok(()), |program| weir::program::check_fit(Some(program), Versions::own()))
+    let builds = builds?;
+    check_rolling_upgrade(plan.version, builds.machines.into_values().flatten(), || builds.program)?;
+    builds.program.map_or(Ok(()), |program| weir::program::check_fit(Some(program), Versions::own()))
 }
 
 /// The plan to start with. Only a machine that was added, and has not yet heard of itself, needs a quorum for that.

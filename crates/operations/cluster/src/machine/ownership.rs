@@ -142,7 +142,7 @@ fn deployment_of(dir: &Path) -> Result<String> {
 }
 
 /// Whether `dir` has anything of a cluster's history.
-pub(super) fn holds_machine(dir: &Path) -> Result<bool> {
+pub(crate) fn holds_machine(dir: &Path) -> Result<bool> {
     Ok(holds_data(&dir.join(Role::Meta.name()))?
         || holds_data(&dir.join(Role::Store.name()))?
         // `weir up` gives an empty folder the plan before any machine has claimed it.

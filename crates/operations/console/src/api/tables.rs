@@ -5,7 +5,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::{Duration, UNIX_EPOCH};
 
-use anyhow::{Context, Result, anyhow, bail, ensure};
+use anyhow::{Context, Result, anyhow, ensure};
 use axum::Json;
 use axum::extract::State;
 use serde::{Deserialize, Serialize};
@@ -74,7 +74,6 @@ struct Table {
     stored_name: String,
     /// Each with how it holds times, if it can.
     columns: BTreeMap<String, Option<TimeColumn>>,
-    read_by: Option<String>,
 }
 
 /// One job's tables in its newest epoch.
@@ -96,13 +95,13 @@ impl Tables {
             false => bridge.ask(async move |site| tables::schema_of(&site, id).await).await??,
         };
         let system = if id.is_first() { "weir.".to_owned() } else { format!("\"{schema}\".weir_") };
-        let columns = "table_name, column_name, stored_table, time_column, read_by";
+        let columns = "table_name, column_name, stored_table, time_column";
         let sql = format!("BEGIN; SELECT {columns} FROM {system}stored_columns");
-        for [name, column, stored_name, time, read_by] in rows_of(&client, &sql).await? {
+        for [name, column, stored_name, time] in rows_of(&client, &sql).await? {
             let table = tables.entry(name.unwrap_or_default()).or_default();
             let time = time.map(|time| serde_json::from_str(&time)).transpose().context("cannot read a column")?;
             table.columns.insert(column.unwrap_or_default(), time);
-            (table.stored_name, table.read_by) = (stored_name.unwrap_or_default(), read_by);
+            table.stored_name = stored_name.unwrap_or_default();
         }
         Ok(Tables { by_name: tables, client, schema, system })
     }
@@ -160,12 +159,8 @@ impl Tables {
 }
 
 impl Table {
-    /// If it `has_floor`, its readers came later, and that floor must still be able to wait or go on.
-    fn time_column(&self, name: &str, has_floor: bool) -> Result<TimeColumn> {
+    fn time_column(&self, name: &str) -> Result<TimeColumn> {
         ensure!(!is_bookkeeping(&self.stored_name), ExpiryRefusal::Bookkeeping);
-        if let Some(reader) = self.read_by.as_ref().filter(|_| !has_floor) {
-            bail!("{reader} reads it, and would go on with the rows that are gone");
-        }
         let column = self.columns.get(name);
         let column =
             column.with_context(|| format!("it has no column `{name}`, only {}", list_of(self.columns.keys())))?;
@@ -216,10 +211,7 @@ async fn retain(
     let tables = Tables::read(&bridge, id).await?;
     let refused = || format!("nothing was changed: the rows of `{}` cannot expire as asked", request.table);
     let table = tables.get(&request.table)?;
-    let rules = bridge.ask(async move |site| tables::rules(site.job(id)).await).await??;
-    let has_floor = rules.contains_key(&table.stored_name);
-    let (column, table) =
-        (table.time_column(&request.column, has_floor).with_context(refused)?, table.stored_name.clone());
+    let (column, table) = (table.time_column(&request.column).with_context(refused)?, table.stored_name.clone());
     let checked = table.clone();
     bridge.ask(async move |site| tables::check(site.job(id), checked, column).await).await?.with_context(refused)?;
     let now_seconds = bridge.ask(async |site| tables::log_time_ms(&site).await).await??.div_euclid(1000);

@@ -83,7 +83,7 @@ async fn keep_writing(Environment { host, meta, .. }: &Environment, leading: &Le
             meta.execute(WriteDiary { covers_ms, recoveries: recoveries.clone() }).await;
             written_recoveries = recoveries.unwrap_or(written_recoveries);
         }
-        if with(leading, |machine| machine.freshness.is_falling_behind()) {
+        if with(leading, |machine| machine.is_in_a_hurry(host.now())) {
             meta.vitals().note_hurry();
         }
         host.tick(DIARY_PERIOD).await;

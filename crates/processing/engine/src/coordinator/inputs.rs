@@ -9,7 +9,7 @@ use std::time::Duration;
 use anyhow::Context;
 use weir_catalog::incarnations::LogGap;
 use weir_catalog::job::{ExcusedSources, Generation, JobRelease, NoteLost, ReleaseId};
-use weir_catalog::log::{DeclareInputs, Survey};
+use weir_catalog::log::{DeclareInputs, ReadHeldInputs, Survey};
 use weir_meta::Meta;
 use weir_runtime::Host;
 use weir_runtime::version::ClusterVersion;
@@ -90,6 +90,8 @@ impl Inputs {
     pub async fn resume(&self, generation: Generation, checkpoint: &mut Manifest) -> anyhow::Result<()> {
         let lists_losses = self.meta.version() >= ClusterVersion::THIRD;
         let excused = if lists_losses { self.meta.query(ExcusedSources).await } else { BTreeSet::new() };
+        let may_have_stopped = !self.meta.job().is_first() && self.meta.version() >= ClusterVersion::FOURTH;
+        let held = if may_have_stopped { self.meta.query(ReadHeldInputs).await } else { BTreeMap::new() };
         let mut gaps = Vec::new();
         let drops = checkpoint.spend_drops(self.meta.query(JobRelease).await.program);
         for (name, source) in &self.sources {
@@ -101,7 +103,9 @@ impl Inputs {
                 }
                 None => _ = self.added.borrow_mut().remove(name),
             }
-            let resuming = Resuming { name, source: &**source, drops: &drops, skips_lost: excused.contains(name) };
+            let held = held_topics(name, &**source).find_map(|topic| held.get(&topic)).map_or(&[][..], |it| it);
+            let resuming =
+                Resuming { name, source: &**source, drops: &drops, skips_lost: excused.contains(name), held };
             gaps.extend(resuming.enter_in(checkpoint).await?.into_iter().map(|(partition, lost)| LogGap {
                 topic: name.clone(),
                 partition: partition as i32,

@@ -5,7 +5,6 @@
 
 mod brokers;
 mod busy;
-mod claims;
 mod commit;
 mod diary;
 mod freshness;

@@ -1,11 +1,28 @@
-//! Which worker reads which partition of a source.
+//! Which worker owns which keys, and which reads which partition of a source.
 //!
 //! Balance comes first: no worker gets two partitions more than another. Within that, a partition is read in the zone
 //! of its leader, since traffic between zones is paid for.
 
 use std::collections::{BTreeMap, VecDeque};
 
+use weir_runtime::faults::planted;
+
 use super::roster::Member;
+use crate::Owners;
+
+/// Who owns which keys among `workers`. Each of the plan's `places` has a [home](crate::owners), even if it is not there.
+pub(super) fn owners(places: &BTreeMap<String, u16>, workers: &[Member]) -> Owners {
+    let planned = places.iter().flat_map(|(machine, &count)| (0..count.into()).map(move |index| (machine, index)));
+    let (mut homes, mut others) = (BTreeMap::from_iter(planned.map(|place| (place, None))), Vec::new());
+    for (worker, Member { node, .. }) in workers.iter().enumerate() {
+        // A process and its successor may both be there for a moment.
+        others.extend(homes.insert((&node.machine, node.index), Some(worker)).flatten().map(Some));
+    }
+    if planted("a-worker-is-always-away") {
+        others.push(None);
+    }
+    Owners::with_homes(&Vec::from_iter(homes.into_values().chain(others)))
+}
 
 /// For each partition, the place among `workers` of its reader. `zones` has those of its leader now and under heavy load.
 pub(super) fn readers(workers: &[Member], zones: &[[Option<&str>; 2]]) -> Vec<usize> {
@@ -60,6 +77,7 @@ impl Shares {
 
 #[cfg(test)]
 mod tests {
+    use weir_catalog::TokenRange;
     use weir_catalog::sessions::{NodeId, Role, SessionId};
 
     use super::*;
@@ -78,6 +96,20 @@ mod tests {
     /// The brokers are in another order than the workers.
     fn led_by(brokers: usize, partitions: usize) -> Vec<[Option<&'static str>; 2]> {
         Vec::from_iter((0..partitions).map(|it| [brokers, 5].map(|homes| Some(ZONES[4 - it * homes / partitions]))))
+    }
+
+    #[test]
+    fn a_worker_that_is_away_lends_its_keys_and_no_other_key_moves() {
+        let all = workers(3);
+        let places = BTreeMap::from_iter(all.iter().map(|it| (it.node.machine.clone(), 1)));
+        let owner_of_each_cell = |present: &[usize]| {
+            let member =
+                |&place: &usize| Member { node: NodeId { index: 0, ..all[place].node.clone() }, ..all[place].clone() };
+            let owners = owners(&places, &Vec::from_iter(present.iter().map(member)));
+            String::from_iter((0..24).map(|cell| present[owners.of(TokenRange::share(cell, 24).first)].to_string()))
+        };
+        assert_eq!(owner_of_each_cell(&[2, 0, 1]), "000000001111111122222222");
+        assert_eq!(owner_of_each_cell(&[2, 0]), "000000000000222222222222");
     }
 
     #[test]

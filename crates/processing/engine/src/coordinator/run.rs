@@ -43,6 +43,8 @@ pub(super) struct Run {
     /// Of all epochs that have been collected.
     counts: Counts,
     places: BTreeMap<SessionId, WorkerIndex>,
+    /// Of each partition, by its source.
+    readers: BTreeMap<String, BTreeMap<u32, WorkerIndex>>,
     identities: Identities,
     former_sources: FormerSources,
     former_sinks: BTreeMap<String, Epoch>,
@@ -89,6 +91,7 @@ impl Run {
             activities: vec![Activity::default(); members.len()],
             histories: vec![History::default(); members.len()],
             answered_at: BTreeMap::new(),
+            readers: BTreeMap::new(),
             counts: restored.counts.clone(),
             prepared: VecDeque::new(),
             failure: None,
@@ -131,7 +134,7 @@ impl Run {
     ///
     /// The checkpoint grows with the workers, so it is dealt out in one pass, and not searched once for each.
     pub fn deployments(
-        &self,
+        &mut self,
         (routes, owners): (Routes, Option<Owners>),
         patience: u32,
         crowd: Option<usize>,
@@ -165,6 +168,7 @@ impl Run {
             let zones = Vec::from_iter(offsets.keys().map(|&partition| brokers.zones_of(source, partition)));
             for (reader, (&partition, &offset)) in placement::readers(&self.members, &zones).into_iter().zip(offsets) {
                 shares[reader].insert(partition, offset);
+                self.readers.entry(source.clone()).or_default().insert(partition, WorkerIndex(reader));
             }
             for (deployment, share) in deployments.iter_mut().zip(shares) {
                 if let Some(all) = checkpoint.fingerprints.get(source) {
@@ -181,21 +185,23 @@ impl Run {
         deployments
     }
 
-    /// Where `deployments`, which are its own, have each source read.
-    pub fn readers(&self, deployments: &[Deployment]) -> PlaceReaders {
+    /// The zones in which its deployments have each source read.
+    pub fn readers(&self) -> PlaceReaders {
         let mut readers = PlaceReaders::default();
-        for (member, deployment) in self.members.iter().zip(deployments) {
-            for (source, share) in deployment.offsets.iter().filter(|(_, share)| !share.is_empty()) {
-                readers
-                    .0
-                    .entry(source.clone())
-                    .or_default()
-                    .entry(member.zone.clone())
-                    .or_default()
-                    .extend(share.keys());
+        for (source, partitions) in &self.readers {
+            let zones = readers.0.entry(source.clone()).or_default();
+            for (&partition, reader) in partitions {
+                zones.entry(self.members[reader.0].zone.clone()).or_default().push(partition);
             }
         }
         readers
+    }
+
+    /// The name of the worker that reads a partition, and how many of that source's it reads.
+    pub fn reader_of(&self, source: &str, partition: u32) -> Option<(String, usize)> {
+        let readers = self.readers.get(source)?;
+        let reader = readers.get(&partition)?;
+        Some((self.name(*reader), readers.values().filter(|other| *other == reader).count()))
     }
 
     pub fn begin_checkpoint(&mut self, now: Moment) {

@@ -89,7 +89,8 @@ pub async fn check_fit(environment: &Environment, job: &Job, drops: &BTreeSet<St
     let added = outline.sources.iter().filter(|(name, _)| !manifest.offsets.contains_key(*name));
     added_topics.extend(added.clone().flat_map(|(name, source)| held_topics(name, &**source)));
     let checks = added.map(async |(name, source)| {
-        let checked = Resuming { name, source: &**source, drops, skips_lost: false }.check_addition_to(&manifest).await;
+        let resuming = Resuming { name, source: &**source, drops, skips_lost: false, held: &[] };
+        let checked = resuming.check_addition_to(&manifest).await;
         checked.with_context(|| format!("Nothing was changed, since this program could not read the source `{name}`"))
     });
     futures::future::try_join_all(checks).await?;

@@ -74,11 +74,16 @@ impl Admission {
 
     /// A changed source reads all of its past at once. Where ids are timed by reading, it then counts each only once.
     async fn check_ids(&self, place: usize) -> Result<()> {
-        let Role::Source(source @ weir_views::Source { topic: name, dedup: Some(dedup), start: None, .. }) =
+        let Role::Source(source @ weir_views::Source { topic: name, dedup: Some(dedup), .. }) =
             self.plan.nodes[place].role()
         else {
             return Ok(());
         };
+        // With a start of its own, it is a new source with a backlog, and has counted nothing before.
+        let replaces = self.plan.provenance.as_ref().is_some_and(|it| it.replacing.contains(&self.parts[place].name));
+        if source.start.is_some() && !replaces {
+            return Ok(());
+        }
         // Ids expire by the running time, and ten minutes late, which leaves the upgrade that long to take over.
         let topic = self.locate(name);
         if !topic.is_timed_by_reading() || self.environment.meta.query(RunningTime).await <= dedup.horizon {

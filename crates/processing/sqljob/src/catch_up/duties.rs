@@ -30,8 +30,8 @@ pub(super) enum Fact {
     Beside,
     /// So many other sources of its topic were added in the same round, before it.
     Siblings,
-    /// This view lacks a row that is too long.
-    Flawed,
+    /// This view's state has all of its rows. It would lack one that is too long.
+    Complete,
     /// This node's rows are all in the table whose name follows.
     Shown,
 }
@@ -104,7 +104,7 @@ impl Duties {
         let fact = |fact: Fact, part: &Part| known.added.get(&fact.of(part)).copied().unwrap_or(0);
         let can_lend = |view: &Part, node: &Part| {
             let is_whole = |&added: &u64| added <= view.whole_through || node.inherits;
-            known.added.get(&view.name).is_some_and(is_whole) && fact(Fact::Flawed, view) == 0
+            known.added.get(&view.name).is_some_and(is_whole) && fact(Fact::Complete, view) > 0
         };
         let (mut duties, mut is_wanted) = (vec![Duty::default(); parts.len()], vec![false; parts.len()]);
         let table_of = |node: &Part| {

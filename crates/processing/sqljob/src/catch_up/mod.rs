@@ -64,6 +64,8 @@ pub(crate) struct Part {
     twins: Vec<usize>,
     /// It is a node whose rows come from the log, and these views have them all.
     pub lenders: Vec<usize>,
+    /// It is such a view, in this job or for the next.
+    may_lend: bool,
     /// It is a node whose rows have left the state, so that a [table](crate::tables) may have to give them.
     pub may_have_table: bool,
     /// The views that write its rows to their tables, if so.
@@ -132,14 +134,18 @@ impl CatchUp {
         let is_third = can_copy && pipeline.cluster_version() >= ClusterVersion::THIRD;
         // An upgrade that an earlier release has planned is carried out as that would.
         let can_lend = is_third && plan.provenance.is_some();
+        let may_lend = |it: &Output| {
+            let is_view = it.topic.is_none() && !it.is_former;
+            is_third && is_view && it.holds_its_rows() && plan.reads_the_log(it.node, |_| true)
+        };
         let lenders = |node: usize| {
             let is_of_node = |it: &Output| match plan.nodes[node].inherits_from() {
                 Some(name) => it.view.name == *name && it.node == plan.nodes[node].inputs[0],
                 None => it.node == node,
             };
-            let has_rows = |it: &Output| is_of_node(it) && it.holds_its_rows() && it.topic.is_none() && !it.is_former;
+            let has_rows = |it: &Output| is_of_node(it) && may_lend(it);
             let views = (plan.nodes.len()..).zip(outputs).filter(|(_, it)| can_lend && has_rows(it));
-            Vec::from_iter(views.map(|(part, _)| part).filter(|_| plan.reads_the_log(node, |_| true)))
+            Vec::from_iter(views.map(|(part, _)| part))
         };
         let has_clocks = plan.has_clocks();
         let may_have_table = |node: usize| {
@@ -168,6 +174,7 @@ impl CatchUp {
             is_on_trial: plan.relations.iter().any(|it| it.node == place && changed.contains(&it.name)),
             twins: Vec::new(),
             lenders: lenders(place),
+            may_lend: false,
             may_have_table: may_have_table(place),
             shown_by: shown_by(place),
             inherits: node.inherits_from().is_some(),
@@ -214,6 +221,7 @@ impl CatchUp {
             is_on_trial: !output.is_former && (changed.contains(&output.view.name) || is_recent(output)),
             twins: if can_copy { twins(output) } else { Vec::new() },
             lenders: Vec::new(),
+            may_lend: may_lend(output),
             may_have_table: false,
             shown_by: Vec::new(),
             inherits: false,
@@ -335,8 +343,8 @@ impl CatchUp {
         let names = parts().flat_map(|(part, duty)| part.names().map(move |name| (name.clone(), duty.added)));
         let facts =
             parts().flat_map(|(part, duty)| Vec::from_iter(duty.facts().map(|(fact, value)| (fact.of(part), value))));
-        let is_lender = |view: &&usize| self.parts.iter().any(|part| part.lenders.contains(view));
-        let flaws = failing.iter().filter(is_lender).map(|&view| (Fact::Flawed.of(&self.parts[view]), 1));
+        let complete = self.parts.iter().enumerate().filter(|(place, it)| it.may_lend && !failing.contains(place));
+        let complete = complete.map(|(_, view)| (Fact::Complete.of(view), 1));
         let tables = parts().filter_map(|(node, _)| {
             Some((
                 Fact::Shown.of(node)
@@ -346,7 +354,7 @@ impl CatchUp {
         });
         let known = Known {
             round: *round,
-            added: names.chain(facts).chain(flaws).chain(tables).collect(),
+            added: names.chain(facts).chain(complete).chain(tables).collect(),
             behind: behind.map(|(part, _)| part.name.clone()).collect(),
             topics: topics.clone(),
         };

@@ -293,6 +293,61 @@ fn closed_windows_outlast_a_change_of_idle_after_and_any_other_that_would_alter_
     });
 }
 
+/// A source of the topic `events` with a watermark, and `more` columns.
+fn timed_source(name: &str, more: &str) -> String {
+    format!(
+        "CREATE SOURCE {name} (n INT, {more} t TIMESTAMPTZ, WATERMARK FOR t AS t) WITH (topic = 'events', timestamps = 'seconds');"
+    )
+}
+
+fn closed_windows(name: &str, source: &str) -> String {
+    format!(
+        "CREATE MATERIALIZED VIEW {name} AS SELECT sum(n) AS s, window_end FROM TUMBLE({source}, t, '10 s') GROUP BY 2
+         EMIT ON WINDOW CLOSE;"
+    )
+}
+
+#[test]
+fn no_name_lets_another_source_judge_a_closed_windows_records_again() {
+    check_seeds(0..1, async |simulation| {
+        let (old, sink) = (timed_source("events", ""), "CREATE SINK out FROM closed WITH (topic = 'out');");
+        let trial =
+            Trial::start(&simulation, settings(), &format!("{old} {} {sink}", closed_windows("closed", "events")))
+                .await;
+        let send = async |partition, value: &str| trial.send("events", [(key_in(partition), Some(value.into()))]).await;
+        for partition in 0..3 {
+            send(partition, r#"{"n":1,"t":5}"#).await;
+            send(partition, r#"{"n":0,"t":25,"more":"no number"}"#).await;
+        }
+        // A source that rejects the record before this one does not find it late.
+        send(0, r#"{"n":1000,"t":6}"#).await;
+        for partition in 0..3 {
+            send(partition, r#"{"n":0,"t":26}"#).await;
+        }
+        let sums = async |view| Vec::from_iter(trial.view(view).await.unwrap().iter().map(|it| it[..4].to_owned()));
+        let before = sums("closed").await;
+        assert!(before[0].starts_with("3|"), "{before:?}");
+
+        let new = |name| timed_source(name, "more INT,");
+        for changed in [
+            format!("{} {} {sink}", new("renamed"), closed_windows("closed", "renamed")),
+            format!("{} {} {sink}", new("events"), closed_windows("closed", "events")),
+            format!("{old} {} {} {sink}", new("second"), closed_windows("closed", "second")),
+            format!("{} {}", new("renamed"), closed_windows("other", "renamed")),
+            format!("{old} {} {} {}", new("second"), closed_windows("w", "second"), sink.replace("closed", "w")),
+        ] {
+            let Err(refusal) = trial.upgrade(&changed).await else {
+                panic!("{changed} was accepted, and {before:?} became {:?}", sums("closed").await);
+            };
+            assert!(refusal.contains("--drop 'lateness of events'"), "{refusal}");
+        }
+        let renamed = format!("{} {} {sink}", timed_source("renamed", ""), closed_windows("closed", "renamed"));
+        trial.upgrade(&renamed).await.unwrap();
+        trial.upgrade(&format!("{renamed} {} {}", new("second"), closed_windows("other", "second"))).await.unwrap();
+        assert_eq!((sums("closed").await, sums("other").await), (before, vec!["1003".into()]));
+    });
+}
+
 #[test]
 fn a_time_that_stands_for_none_is_rejected_and_fails_no_window() {
     check_seeds(0..1, async |simulation| {

@@ -179,12 +179,27 @@ impl Planner<'_> {
         let reads = std::mem::take(&mut self.read_names);
         let is_expanded = !view.materialized && !self.indexed.contains(&self.graph.owner) && self.may_fail(&plan)?;
         let planned = View { query: view.query.clone(), columns: names.clone(), reads, is_expanded, is_closed };
-        if !view.materialized {
+        if view.materialized {
+            self.note_reader_of(&planned.reads);
+        } else {
             self.plain_views.insert(self.graph.owner.clone(), planned.clone());
         }
         // Its print lacks the clause.
         let print = if is_closed { wording.into() } else { view.to_string() };
         self.declare([wording, &print], &names, kind, node, view.materialized.then_some(&planned))
+    }
+
+    /// Notes that the current view reads each materialized view that these `names` lead to.
+    fn note_reader_of(&mut self, names: &BTreeSet<String>) {
+        let (mut pending, mut seen) = (Vec::from_iter(names), BTreeSet::new());
+        let Graph { plan, owner, .. } = &mut self.graph;
+        while let Some(name) = pending.pop() {
+            if let Some(view) = self.plain_views.get(name).filter(|_| seen.insert(name)) {
+                pending.extend(&view.reads);
+            } else if plan.relation(name).is_some_and(|it| it.kind == RelationKind::MaterializedView) {
+                plan.readers.get_or_insert_default().entry(name.clone()).or_insert_with(|| owner.clone());
+            }
+        }
     }
 
     /// For an eager plan.

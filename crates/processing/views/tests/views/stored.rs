@@ -20,7 +20,10 @@ fn sample(name: &str, renewed: impl FnOnce() -> String) -> String {
     std::fs::read_to_string(path).unwrap()
 }
 
+/// Without its list of readers, which format 1 lacked, and which no node depends on.
 fn json(plan: &Plan) -> String {
+    let mut plan = plan.clone();
+    plan.readers = None;
     String::from_utf8(plan.to_bytes()).unwrap().replace("{\"id\"", "\n{\"id\"") + "\n"
 }
 

@@ -9,7 +9,7 @@ mod outages;
 mod tests;
 mod witness;
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::ops::Range;
 use std::rc::Rc;
 use std::time::Duration;
@@ -27,14 +27,19 @@ use self::witness::Witness;
 use crate::{Batch, Client, Error, TopicId, TopicPartition};
 
 pub(crate) const READ_COMMITTED: i8 = 1;
+/// The stretches that are read side by side come from so many responses in a row, which stay in memory meanwhile.
+const MOST_OPEN_RESPONSES: usize = 4;
 
 /// Reads assigned partitions from given offsets, with one fetch in flight to each broker.
 ///
 /// It follows leaders by itself, and never skips or repeats a record. It holds at most one response for each broker,
-/// and two more. Dropping it stops the fetching.
+/// and two more, or five for a caller of [`Consumer::take_beside`]. Dropping it stops the fetching.
 pub struct Consumer {
     responses: mpsc::Receiver<Result<Vec<Fetched>, Error>>,
-    ready: VecDeque<Fetched>,
+    /// Each with the number of its response.
+    ready: VecDeque<(usize, Fetched)>,
+    /// For each partition, that number of the stretch that was handed out last.
+    origins: Vec<usize>,
     /// For each partition, the offset after what was handed out, and the high watermark that came with it.
     progress: Vec<(i64, Option<i64>)>,
     /// For each partition, those of the stretch that was handed out last.
@@ -117,6 +122,7 @@ impl Consumer {
     /// Starts reading each partition of `assignment` at its offset. It waits for topics that do not exist yet.
     pub fn new(client: &Client, settings: ConsumerSettings, assignment: Vec<(TopicPartition, i64)>) -> Consumer {
         let (output, responses) = mpsc::channel(1);
+        let origins = vec![0; assignment.len()];
         let progress = assignment.iter().map(|(_, offset)| (*offset, None)).collect();
         let start = |(partition, _): &_| Fingerprints::starting(settings.fingerprints.get(partition).cloned());
         let fingerprints = assignment.iter().map(start).collect();
@@ -128,6 +134,7 @@ impl Consumer {
         Consumer {
             responses,
             ready: VecDeque::new(),
+            origins,
             progress,
             fingerprints,
             ends,
@@ -140,22 +147,47 @@ impl Consumer {
     /// Waits for the next stretch of any partition. Cancel-safe. After an error, it gives that error for ever.
     pub async fn next(&mut self) -> Result<Fetched, Error> {
         loop {
-            if let Some(fetched) = self.ready.pop_front() {
-                self.progress[fetched.index] = (fetched.next_offset, Some(fetched.high_watermark));
-                self.fingerprints[fetched.index].continue_with(fetched.from_offset, &fetched.fingerprints);
-                return Ok(fetched);
+            if let Some((origin, fetched)) = self.ready.pop_front() {
+                return Ok(self.hand_out(origin, fetched));
             }
             if let Some(error) = &self.failure {
                 return Err(error.clone());
             }
-            match self.responses.recv().await.expect("fetching ends only with an error") {
-                Ok(stretches) => {
-                    self.ends.taken.update(|count| count + 1);
-                    self.ready = stretches.into();
-                }
-                Err(error) => self.failure = Some(error),
-            }
+            let response = self.responses.recv().await.expect("fetching ends only with an error");
+            self.accept(response);
         }
+    }
+
+    /// The next stretch of each partition that has one here, but for those of which the caller still has one `in_hand`.
+    /// It does not wait, and leaves an error to [`Consumer::next`].
+    pub fn take_beside(&mut self, mut in_hand: BTreeSet<usize>) -> Vec<Fetched> {
+        let oldest = in_hand.iter().map(|&index| self.origins[index]).min();
+        let Some(oldest) = oldest.filter(|_| in_hand.len() < self.origins.len()) else { return Vec::new() };
+        while self.ends.taken.get() + 1 < oldest + MOST_OPEN_RESPONSES
+            && let Ok(response) = self.responses.try_recv()
+        {
+            self.accept(response);
+        }
+        let free: VecDeque<_>;
+        (free, self.ready) = self.ready.drain(..).partition(|(_, fetched)| in_hand.insert(fetched.index));
+        free.into_iter().map(|(origin, fetched)| self.hand_out(origin, fetched)).collect()
+    }
+
+    fn accept(&mut self, response: Result<Vec<Fetched>, Error>) {
+        match response {
+            Ok(stretches) => {
+                self.ends.taken.update(|count| count + 1);
+                self.ready.extend(stretches.into_iter().map(|fetched| (self.ends.taken.get(), fetched)));
+            }
+            Err(error) => self.failure = Some(error),
+        }
+    }
+
+    fn hand_out(&mut self, origin: usize, fetched: Fetched) -> Fetched {
+        self.origins[fetched.index] = origin;
+        self.progress[fetched.index] = (fetched.next_offset, Some(fetched.high_watermark));
+        self.fingerprints[fetched.index].continue_with(fetched.from_offset, &fetched.fingerprints);
+        fetched
     }
 
     /// Until `moment`, has Weir's brokers hold each fetch of busy partitions for `max_wait`, unless it is half full sooner.

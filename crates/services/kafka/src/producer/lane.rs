@@ -15,7 +15,7 @@ use weir_runtime::{Address, Moment};
 use super::Shared;
 use crate::Error;
 use crate::ErrorCode::{NotEnoughReplicas, NotLeaderOrFollower, UnknownProducerId};
-use crate::client::by_topic;
+use crate::client::{by_topic, describing};
 use crate::routing::{DueAt, Lanes};
 
 /// A broker remembers this many batches for each producer and partition.
@@ -48,6 +48,9 @@ impl Lane<'_> {
         self.partitions.iter().for_each(|&index| queues.borrow_mut()[index].rewind(wake.clone()));
         due_at.set(Some(client.host.now()));
         let mut connection = client.within(broker, settings.request_timeout, client.connect(broker)).await?;
+        if self.shared.greets.get() {
+            client.within(broker, settings.request_timeout, connection.call(&describing(&[]))).await?;
+        }
         loop {
             while self.in_flight.len() < MAX_IN_FLIGHT && self.is_due() {
                 due_at.update(|due_at| due_at.or(Some(client.host.now())));
@@ -134,6 +137,9 @@ impl Lane<'_> {
                 verdict
             {
                 queue().note_refusal();
+            }
+            if let Err(Error::Refused { code: NotEnoughReplicas, .. }) = verdict {
+                self.shared.greets.set(true);
             }
             match verdict {
                 Ok(()) => {

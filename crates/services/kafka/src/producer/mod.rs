@@ -86,6 +86,8 @@ struct Shared {
     on_receipt: RefCell<OnReceipt>,
     /// The first error that any record met.
     failure: RefCell<Option<Error>>,
+    /// Whether a new connection waits for an answer before it sends a batch. Weir's log may refuse one that comes sooner.
+    greets: Cell<bool>,
 }
 
 impl Producer {
@@ -110,6 +112,7 @@ impl Producer {
             settled: Notify::new(),
             on_receipt: RefCell::new(Box::new(on_receipt)),
             failure: RefCell::new(None),
+            greets: Cell::new(false),
         });
         let sending = client.host.spawn(shared.clone().keep_sending());
         Ok(Producer { shared, records_sent: Cell::new(0), _sending: sending })

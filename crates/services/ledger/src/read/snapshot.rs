@@ -10,7 +10,9 @@ use weir_catalog::extents::Span;
 use weir_catalog::incarnations::{EpochGap, LogGap};
 use weir_catalog::job::Epoch;
 use weir_catalog::jobs::Schema;
-use weir_catalog::ledger::{Bounds, EPOCH_OFFSETS, EPOCHS, EpochRecord, File, Floor, LOG_GAPS, Run, TableSchema};
+use weir_catalog::ledger::{
+    Bounds, EPOCH_OFFSETS, EPOCHS, EpochRecord, File, Floor, LOG_GAPS, OWN_TABLES, Run, TableSchema,
+};
 use weir_runtime::Backoff;
 use weir_store::Store;
 
@@ -419,7 +421,7 @@ impl Snapshot {
             table.runs.changes(epochs).collect()
         } else if !table.schema.is_keyed() {
             // Such a table is its own list of changes. But the ledger's own are where a reader learns what was lost.
-            if ![EPOCHS, EPOCH_OFFSETS, LOG_GAPS].contains(&relation.table.as_str()) {
+            if !OWN_TABLES.contains(&relation.table.as_str()) {
                 self.check_not_lost(scan.epochs)?;
             }
             table.current().iter().filter(|run| run.id.epochs.overlaps(epochs)).collect()

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use weir_catalog::Tokenizer;
-use weir_catalog::log::{Origin, Sender, Sharers, UserId, Write};
+use weir_catalog::log::{Late, Origin, Sender, Sharers, UserId, Write};
 use weir_security::Right;
 
 use crate::{broker::Broker, door::Guest};
@@ -16,6 +16,8 @@ const DATING_PATIENCE: Duration = Duration::from_secs(1);
 pub(crate) struct Line {
     number: u64,
     opened_after: u64,
+    /// The version of the broker's layout when it opened.
+    layout: u64,
     is_secured: bool,
     /// Until then the whole connection may have been held up, and its client may have given up long before.
     was_answered: bool,
@@ -27,7 +29,8 @@ impl Line {
     pub fn new(broker: &Broker, opened_after: u64) -> Line {
         let is_secured = broker.host.credentials().is_some();
         // On a secured cluster, every client has waited for the broker's part of a handshake.
-        Line { number: broker.host.random(), opened_after, is_secured, was_answered: is_secured, client: None }
+        let (number, layout) = (broker.host.random(), broker.view.borrow().layout.version);
+        Line { number, opened_after, layout, is_secured, was_answered: is_secured, client: None }
     }
 
     pub fn answered(self) -> Line {
@@ -48,6 +51,15 @@ impl Line {
     /// Whether `write` would overtake its requests.
     pub fn precedes(self, write: Write) -> bool {
         write.overtakes(self.number, self.opened_after)
+    }
+
+    /// Why its requests may have been sent before the broker's present layout came about, if they may.
+    pub(super) fn may_precede_layout(self, broker: &Broker) -> Option<Late> {
+        if self.layout < broker.view.borrow().layout.version {
+            Some(Late::Overtaken)
+        } else {
+            (!self.was_answered).then_some(Late::Undated)
+        }
     }
 
     pub(super) fn of_client(self, guest: &Guest, id: &str) -> Line {

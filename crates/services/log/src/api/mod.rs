@@ -7,6 +7,7 @@ mod deleting;
 mod fetch;
 mod groups;
 mod holds;
+mod late_batches;
 mod line;
 mod list_offsets;
 mod listing;
@@ -105,7 +106,7 @@ pub(crate) async fn begin<'a>(
         return Ok(ready(call.offer_older(versions(VERSIONS))).boxed_local());
     }
     if key == ApiKey::Produce {
-        return produce::begin(broker, guest, pace, rights, call, frame).await;
+        return produce::begin(broker, guest, pace, line, rights, call, frame).await;
     }
     ensure!(frame.len() <= LARGEST_OTHER_REQUEST, "a request of {} bytes is too large", frame.len());
     // The work's state takes kilobytes, which the many requests that wait for their turn should not.

@@ -19,6 +19,7 @@ use weir_catalog::log::{
 };
 use weir_kafka::{ErrorCode, is_signed};
 use weir_runtime::{TimedOut, version::ClusterVersion};
+use weir_security::Right;
 
 use super::groups::{confirmed, member, outsider, with_group};
 use super::{Line, check_commands, code_of, holds, rights, text};
@@ -118,7 +119,12 @@ async fn try_commit(
     }
     refresh_ends(broker, request).await?;
     let mut offsets = Vec::new();
-    let checks = Vec::from_iter(asked.map(|(topic, asked)| check(broker, topic, asked).map(|it| offsets.push(it))));
+    let checks = Vec::from_iter(asked.map(|(topic, asked)| {
+        if !rights.allow(Right::Administer) {
+            rights::admit(guest, Right::Read, topic).map_err(|failure| failure.code)?;
+        }
+        check(broker, topic, asked).map(|it| offsets.push(it))
+    }));
     let group = request.group_id.to_string();
     let bytes: usize = offsets.iter().map(|(_, committed)| OFFSET_BYTES + committed.note.len()).sum();
     let _held = guest.memory.hold(bytes + group.len());

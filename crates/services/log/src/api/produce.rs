@@ -10,13 +10,13 @@ use kafka_protocol::messages::{
     ApiKey, InitProducerIdRequest, InitProducerIdResponse, ProduceRequest, ProduceResponse,
 };
 use tokio::sync::oneshot;
-use weir_catalog::log::{NewProducer, PartitionId, ProducerId, StreamId};
+use weir_catalog::log::{Late, NewProducer, PartitionId, ProducerId, StreamId};
 use weir_kafka::{Batch, BatchError, ErrorCode, Validation};
 use weir_runtime::{Moment, faults::reached, version::ClusterVersion};
 use weir_security::{Right, Rights};
 
 use super::whole_requests::{self, Settled};
-use super::{Answer, Call, Failure, carryover, new_epochs, relayed, rights, rules::Inspector};
+use super::{Answer, Call, Failure, Line, carryover, late_batches, new_epochs, relayed, rights, rules::Inspector};
 use crate::sequencer::{Claim, Fate};
 use crate::{broker::Broker, door::Guest, doubt, expansion::Expansion, memory::Held, pace::Pace, staging::ValidBatch};
 use crate::{cores, cores::Checked, relay, relay::Route, repeats::Resent, staging::Haste, view::Reach};
@@ -31,6 +31,7 @@ pub(super) async fn begin<'a>(
     broker: &'a Rc<Broker>,
     guest: &'a Guest,
     pace: &'a RefCell<Pace>,
+    line: Line,
     rights: Rights,
     call: Call,
     frame: Bytes,
@@ -53,6 +54,12 @@ pub(super) async fn begin<'a>(
     };
     let (mut valid, mut checks) = check_all(broker, guest, &rights, &request, route, frame_bytes, timeout / 2).await;
     let (is_relayed, mut duplicates) = (route.relayed_for().is_some(), None);
+    if !is_relayed && let Err(late) = late_batches::check(broker, guest, line, &valid.batches).await {
+        ensure!(late == Late::Undated, late);
+        let refusal = Box::new(Failure::new(ErrorCode::NotEnoughReplicas, late.to_string()));
+        checks.iter_mut().filter(|check| check.is_ok()).for_each(|check| *check = Err(refusal.clone()));
+        valid = ValidBatches::default();
+    }
     if !is_relayed && valid.batches.iter().any(new_epochs::begins_epoch) {
         let refusing = new_epochs::refuse_duplicates(broker, guest, &mut valid.batches, &mut checks, timeout / 2);
         duplicates = Some(Box::pin(refusing).await);
@@ -334,7 +341,14 @@ async fn accept<'a>(
         let stream = StreamId { user, producer: ProducerId(sent.producer) };
         let is_second = broker.meta.version() >= ClusterVersion::SECOND;
         let checksum = if is_second { batch.timeless_checksum() } else { batch.checksum() };
-        Claim { stream, epoch: sent.epoch, first: sent.first as u32, records, checksum }
+        Claim {
+            stream,
+            epoch: sent.epoch,
+            first: sent.first as u32,
+            records,
+            checksum,
+            former_checksum: Some(batch.checksum()),
+        }
     });
     let batch = ValidBatch {
         partition,

@@ -119,7 +119,10 @@ pub(crate) fn decode(head: &Head, body: &[u8], parts: &[Arc<Part>]) -> Result<Ve
         let (first, records) = (numbers.add(producer, first, records) as u32, records as u32);
         let at = offset + i64::from(skipped as u32);
         offset = at + i64::from(records);
-        Placed { offset: at, claim: Claim { stream, epoch: epoch as i16, first, records, checksum: 0 } }
+        Placed {
+            offset: at,
+            claim: Claim { stream, epoch: epoch as i16, first, records, checksum: 0, former_checksum: None },
+        }
     });
     plain.extend_from_slice(&head.note);
     note::write(&mut plain, offset, claims);

@@ -102,6 +102,7 @@ impl Setting {
             first,
             records: 1,
             checksum,
+            former_checksum: None,
         };
         // The last is a new record under the number of another.
         let claims = vec![claim(one, 0, 0), claim(one, 1, 1), claim(other, 0, 2), claim(other, 0, 3)];

@@ -35,7 +35,7 @@ pub(crate) fn write(bytes: &mut Vec<u8>, mut offset: i64, batches: impl IntoIter
     bytes.put_i64(offset);
     bytes.put_u64(0);
     bytes.put_u8(FORMAT.version as u8);
-    for Placed { offset: at, claim: Claim { stream, epoch, first, records, checksum } } in batches {
+    for Placed { offset: at, claim: Claim { stream, epoch, first, records, checksum, .. } } in batches {
         let change = (at - offset, stream.user.0, epoch);
         let step = stream.producer.0.wrapping_sub(last.producer.0);
         let line: Line =
@@ -71,7 +71,8 @@ pub(crate) fn read(note: &[u8]) -> impl Iterator<Item = Placed> {
             (offset, stream.user, epoch) = (offset + skipped, UserId(user), new_epoch);
         }
         stream.producer = ProducerId(stream.producer.0.wrapping_add(step));
-        let claim = Claim { stream, epoch, first, records, checksum: u32::from_le_bytes(checksum) };
+        let claim =
+            Claim { stream, epoch, first, records, checksum: u32::from_le_bytes(checksum), former_checksum: None };
         offset += i64::from(records);
         Some(Placed { offset: offset - i64::from(records), claim })
     })

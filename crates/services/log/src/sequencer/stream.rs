@@ -54,6 +54,9 @@ pub(crate) struct Claim {
     pub records: u32,
     /// A CRC of the batch as it was sent, which its retries share.
     pub checksum: u32,
+    /// The CRC that cluster version 1 noted in its place. Only a batch that has just arrived has one.
+    #[serde(skip)]
+    pub former_checksum: Option<u32>,
 }
 
 /// What became of a batch. Leaders tell [relays](crate::relay::parcel) by the variants' numbers.
@@ -134,7 +137,8 @@ pub(super) fn recognise(stream: &Stream, claim: &Claim) -> Option<Fate> {
     for batch in stream.recent.iter().rev() {
         first = first.wrapping_sub(batch.records) % MODULUS;
         if (first, batch.records) == (claim.first, claim.records) {
-            let is_same = batch.checksum == Some(claim.checksum) || planted("log-ignores-checksum");
+            let is_same = batch.checksum.is_some_and(|it| it == claim.checksum || Some(it) == claim.former_checksum)
+                || planted("log-ignores-checksum");
             return Some(if is_same { Fate::Repeated(batch.offset) } else { Fate::Reused(Some(batch.offset)) });
         }
     }

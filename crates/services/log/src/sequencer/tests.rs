@@ -20,7 +20,7 @@ impl Sender {
     }
 
     fn send(&mut self, epoch: i16, first: u32, records: u32) -> Fate {
-        let claim = Claim { stream: StreamId::default(), epoch, first, records, checksum: 0 };
+        let claim = Claim { stream: StreamId::default(), epoch, first, records, checksum: 0, former_checksum: None };
         if let Err(fate) = stream::check(&self.stream, &claim, || self.provenance) {
             return fate;
         }
@@ -90,7 +90,7 @@ fn a_user_cannot_pass_off_anothers_batch_as_a_repeat() {
     table.learn(&ids.into(), &[]);
     let mut draft = table.draft(3);
     let fates = [ids[0], ids[1], ids[1]].map(|stream| {
-        let claim = Some(Claim { stream, epoch: 1, first: 0, records: 10, checksum: 0 });
+        let claim = Some(Claim { stream, epoch: 1, first: 0, records: 10, checksum: 0, former_checksum: None });
         table.decide(&mut draft, &Offer { records: 10, claim, ..Offer::default() }, &Default::default(), true)
     });
     assert_eq!(fates, [Fate::Appended(0), Fate::Appended(10), Fate::Repeated(10)].map(Some));
@@ -113,6 +113,7 @@ fn random_batches(seed: u64) -> Vec<Placed> {
             first: random.random::<u32>() >> 1,
             records: records as u32,
             checksum: random.random(),
+            former_checksum: None,
         };
         offset += skipped + records;
         Placed { offset: offset - records, claim }

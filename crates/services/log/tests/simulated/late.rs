@@ -7,7 +7,7 @@ use kafka_protocol::messages::create_partitions_request::CreatePartitionsTopic;
 use kafka_protocol::messages::create_topics_request::CreatableTopic;
 use kafka_protocol::messages::*;
 use weir_catalog::log::{PartitionId, UndeleteTopic};
-use weir_kafka::{Connection, ErrorCode, Position};
+use weir_kafka::{Connection, ErrorCode, Position, Producer, Sequence};
 use weir_simulator::{check_seeds, simulate};
 
 use crate::groups::{GROUP, commit, commit_as, committed, delete};
@@ -261,6 +261,53 @@ fn a_commit_just_after_a_topic_was_made_again_goes_to_the_new_one() {
         make_again(&mut world.greet(&world.cluster.machines[3]).await.unwrap()).await;
         assert_eq!(answer(&mut holder, &commit(0)).await, None);
         assert_eq!(committed(&world).await, Some(0));
+    });
+}
+
+/// Seed 5000498 of the story in which features meet found it there.
+#[test]
+fn a_batch_that_a_deleted_topic_has_stored_does_not_arrive_late_in_the_next() {
+    check_seeds(0..4, async |simulation| {
+        let world = World::start(&simulation, 1, |_| {}).await;
+        let is_undeleted = simulation.seed() % 2 == 1;
+        if is_undeleted {
+            make_again(&mut tool(&world).await).await;
+        }
+        let (mut given_up, mut lasting) = (tool(&world).await, tool(&world).await);
+        let request = produce(batch("deleted", 0, Some(world.new_producer().await)));
+        assert_eq!(write(&mut tool(&world).await, request.clone()).await, Ok(0));
+        if is_undeleted {
+            assert_eq!(tool(&world).await.call(&deleting()).await.unwrap().responses[0].error_code, 0);
+            world.cluster.meta.execute(UndeleteTopic(PartitionId(0))).await.unwrap();
+        } else {
+            make_again(&mut tool(&world).await).await;
+        }
+        simulation.sleep(seconds(1)).await;
+
+        assert!(given_up.call(&request).await.is_err(), "an older connection was answered");
+        let mut held_up = world.connect().await;
+        assert_eq!(write(&mut held_up, request.clone()).await, Err(ErrorCode::NotEnoughReplicas));
+        assert_eq!(write(&mut lasting, produce(batch("new", 0, Some(world.new_producer().await)))).await, Ok(1));
+        // Its client is still there, and may count from 0 again.
+        assert_eq!(write(&mut held_up, request).await, Ok(2));
+    });
+}
+
+/// It reconnects after every error, so each retry could be a connection's very first request.
+#[test]
+fn weirs_own_producer_shows_that_its_first_batch_is_not_late() {
+    simulate(0, async |simulation| {
+        let world = World::start(&simulation, 1, |_| {}).await;
+        let before = world.new_producer().await;
+        let producer = Producer::new(&world.client, Default::default(), &[TOPIC], |_| {}).await.unwrap();
+        // As if its first try had been stored, and the answer lost.
+        let its_own = Sequence { producer: before.producer + 1, ..before };
+        write(&mut world.connect().await, produce(batch("again", 0, Some(its_own)))).await.unwrap();
+        make_again(&mut tool(&world).await).await;
+        producer.send(producer.topic(TOPIC).unwrap(), 0, None, Some(b"again"), 0).await;
+        simulation.within(seconds(10), "the batch to be stored", producer.flush()).await.unwrap();
+        assert_eq!(world.values_from(1).await, ["again"]);
+        assert!(simulation.times_reached("log-refuses-late-batch-of-deleted-topic") > 1);
     });
 }
 

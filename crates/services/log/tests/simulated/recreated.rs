@@ -175,8 +175,11 @@ fn the_new_topic_has_none_of_the_former_ones_sequence_numbers() {
     simulate(0, async |simulation| {
         let world = World::start(&simulation, 1, |_| {}).await;
         let producers = [world.new_producer().await, world.new_producer().await, world.new_producer().await];
-        let send =
-            async |value, sequence| write(&mut world.connect().await, produce(batch(value, 0, Some(sequence)))).await;
+        // As a connection's very first request, such a batch might have been held up since before the deletion.
+        let send = async |value, sequence| {
+            let mut connection = world.greet(&world.leader().await).await.unwrap();
+            write(&mut connection, produce(batch(value, 0, Some(sequence)))).await
+        };
         for sequence in [Sequence { epoch: 3, ..producers[2] }, producers[1], producers[0]] {
             send("same", sequence).await.unwrap();
         }

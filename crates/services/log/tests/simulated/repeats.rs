@@ -157,3 +157,25 @@ fn an_old_number_whose_records_were_compacted_is_acknowledged_only_if_its_checks
         }
     });
 }
+
+#[test]
+fn a_retry_of_compacted_records_is_acknowledged_after_the_clusters_version_was_raised() {
+    check_seeds(0..1, async |simulation| {
+        let world = World::start_at_first_version(&simulation).await;
+        let (producer, mut connection) = (world.new_producer().await, world.connect().await);
+        for number in 0..4 {
+            write(&mut connection, many(producer, 3 * number, 3, 0)).await.unwrap();
+        }
+        // A founding raises it.
+        world.cluster.found(Default::default()).await;
+        simulation.sleep(seconds(5)).await;
+        configure(&world, &[("cleanup.policy", "compact"), ("min.cleanable.dirty.ratio", "0")]).await.unwrap();
+        simulation.sleep(seconds(340)).await;
+        for number in 0..4 {
+            let retry = many(producer, 3 * number, 3, 0);
+            assert_eq!(write(&mut world.connect().await, retry).await, Ok(i64::from(3 * number)));
+            let others = many(Sequence { first: 3 * number - 100, ..producer }, 100, 3, 0);
+            assert_eq!(write(&mut world.connect().await, others).await, Err(RequestTimedOut));
+        }
+    });
+}

@@ -17,14 +17,17 @@ const MAX_BOUND_BYTES: usize = 4 << 20;
 const MAX_DEPTH: usize = 100;
 
 /// The first words of the statements that write.
-const WRITING: &str = "alter analyze cluster comment copy create delete drop grant import insert lock merge notify \
-    reassign refresh reindex revoke security truncate update vacuum";
+const WRITING: &str = "alter analyze cluster comment copy create delete drop import insert lock merge notify \
+    reassign refresh reindex security truncate update vacuum";
 
 /// Parses one query. Refuses what writes, at any depth, and what could take more than a query's share of the node.
 pub(super) fn parse(text: &str) -> Result<Statement> {
     let verb = text.split(|it: char| !it.is_ascii_alphabetic()).next().unwrap_or_default().to_ascii_lowercase();
     let writes = WRITING.split(' ').any(|it| it == verb)
         && !["to stdout", "create temp"].iter().any(|it| text.to_ascii_lowercase().contains(it));
+    if ["grant", "revoke"].contains(&verb.as_str()) {
+        return Err(SqlState::READ_ONLY.error("rights are not set in SQL: use `weir user add NAME --rights`"));
+    }
     let statement = match weir_dialect::parse(text).map(<[Statement; 1]>::try_from) {
         Ok(_) if writes => return Err(read_only()),
         Err(error) if writes && error.state == SqlState::NOT_SUPPORTED => return Err(read_only()),

@@ -4,16 +4,14 @@
 
 use std::collections::{HashMap, HashSet};
 
-use weir_catalog::ledger::{EPOCH_OFFSETS, EPOCHS, LOG_GAPS};
+use weir_catalog::ledger::OWN_TABLES;
 use weir_security::{Right, Rights};
 
 use super::{Contents, Errand, StoredViews, View, table};
 use crate::error::{Result, SqlState};
 
-/// Every reader needs these to follow a table, and they hold nobody's data.
-const BOOKKEEPING: [&str; 3] = [EPOCHS, EPOCH_OFFSETS, LOG_GAPS];
-
 /// The name that a right must cover for the relation that is `stored` under this one, if it needs any.
+/// The ledger's own tables need none: every reader follows a table by them, and they hold nobody's data.
 ///
 /// That of an added job's table begins with the name of the `job`.
 fn subject(stored: &str, (job, views): (&Option<String>, &StoredViews), rights: &Rights) -> Option<String> {
@@ -23,7 +21,7 @@ fn subject(stored: &str, (job, views): (&Option<String>, &StoredViews), rights: 
     // Views with equal queries may share a table.
     let views = views.iter().flat_map(|directory| &directory.views).filter(|view| view.table == table);
     let view = views.max_by_key(|view| rights.allow_on(Right::Read, &qualified(&view.name)));
-    (!BOOKKEEPING.contains(&table)).then(|| qualified(view.map_or(table, |view| &view.name)))
+    (!OWN_TABLES.contains(&table)).then(|| qualified(view.map_or(table, |view| &view.name)))
 }
 
 impl View {

@@ -32,7 +32,7 @@ use self::backups::{Backup, Origin};
 use self::floors::Remainder;
 use self::model::{Memory, Model, Number, Sighting};
 use crate::backups::Vault;
-use crate::storm::Storm;
+use crate::storm::{FILLS_A_DISK, Storm};
 use crate::{Cluster, Operator, Shape, SimulatedBucket};
 
 const SECOND: Duration = Duration::from_secs(1);
@@ -73,9 +73,16 @@ pub async fn story_where_features_meet(simulation: Simulation) {
 }
 
 /// A record's Kafka key. These are wide and come again, so the log codes them with its dictionaries, and keeps learning more.
-fn key_of(number: Number) -> Vec<u8> {
+///
+/// Of every five seconds, one has records without keys, and one has both kinds.
+fn key_of(number: Number) -> Option<Vec<u8>> {
+    let has_key = match number / job::NUMBERS_A_SECOND % 5 {
+        0 => false,
+        1 => number % 3 != 0,
+        _ => true,
+    };
     let device = (number % (3 + number / 64)) as u64;
-    ((device + 1).wrapping_mul(0x9e37_79b9_7f4a_7c15) >> 1).to_string().into_bytes()
+    has_key.then(|| ((device + 1).wrapping_mul(0x9e37_79b9_7f4a_7c15) >> 1).to_string().into_bytes())
 }
 
 /// What one client or operator has to itself.
@@ -178,7 +185,7 @@ impl World {
     /// Has some of the actors work for as long as `storm` lasts, and waits until they have ended their last operations.
     async fn operate(&self, storm: impl Future<Output = ()>, is_backed_up: bool) {
         let (simulation, is_over) = (&self.simulation, &Cell::new(false));
-        let operator = Operator::new(simulation, &self.cluster);
+        let (operator, filled) = (Operator::new(simulation, &self.cluster), simulation.times_reached(FILLS_A_DISK));
         let vault = is_backed_up.then(|| self.vault());
         let mut actors = vec![
             Actor::Epochs,
@@ -206,6 +213,9 @@ impl World {
             is_over.set(true);
         };
         simulation.within(EVENTUALLY, "the operations to end", join(rage, work)).await;
+        if simulation.times_reached(FILLS_A_DISK) > filled {
+            self.note_full_disk();
+        }
         operator.expect_done().await;
     }
 
@@ -282,7 +292,7 @@ impl World {
         for (key, number) in records {
             let value = format!("{key} {number}");
             producer
-                .send_to(topic_id, partition, 0, Some(&key_of(number)), Some(value.as_bytes()), number as u64)
+                .send_to(topic_id, partition, 0, key_of(number).as_deref(), Some(value.as_bytes()), number as u64)
                 .await;
         }
         producer.flush().await.expect("the log has refused a sound record");

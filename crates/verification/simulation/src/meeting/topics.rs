@@ -246,7 +246,12 @@ impl World {
                     let record = record.expect("the log served a broken record");
                     let number = record.value.and_then(|it| str::from_utf8(it).ok()?.strip_prefix("0 ")?.parse().ok());
                     let number = number.expect("the log served a record that nobody sent");
-                    assert_eq!(record.key, Some(&key_of(number)[..]), "the log served a record with another key");
+                    assert_eq!(record.key, key_of(number).as_deref(), "the log served a record with another key");
+                    reached(if record.key.is_some() {
+                        "record-is-read-with-key"
+                    } else {
+                        "record-is-read-without-key"
+                    });
                     records.insert(record.offset, number);
                 }
             }

@@ -151,16 +151,7 @@ impl Durable {
 
     pub fn decide(&mut self, manifest: Manifest) -> Option<()> {
         let (generation, checkpoint) = (manifest.generation, manifest.checkpoint());
-        self.execute(CompleteCheckpoint {
-            answers: None,
-            is_committed_here: false,
-            generation,
-            checkpoint,
-            extents: Default::default(),
-            is_staged: false,
-            seen: [].into(),
-        })
-        .ok()
+        self.execute(CompleteCheckpoint::new(generation, checkpoint)).ok()
     }
 
     pub fn commit(&mut self, model: &Protocol, manifest: Manifest, batch: u32) -> Option<()> {

@@ -90,3 +90,21 @@ fn commands_that_reserve_at_the_same_time_leave_each_other_room() {
         assert!(numbers.windows(2).all(|pair| pair[1] - pair[0] >= 1_000_000_000), "{numbers:?}");
     });
 }
+
+#[test]
+fn copies_of_a_folder_that_start_at_the_same_time_leave_each_other_room() {
+    check_seeds(0..20, async |simulation| {
+        let (host, catalog) = (simulation.host(), weir_catalog::Catalog::default());
+        let register = Register(vec![Place::bucket(&host, Rc::new(SimulatedBucket::new(&simulation)))]);
+        let word = register.reserve(&host, &catalog, false).await;
+        let renew = async |delay_ms| {
+            simulation.sleep(Duration::from_millis(delay_ms)).await;
+            register.renew(&host, word, 0).await.number
+        };
+        // Two of them begin in the same millisecond.
+        let mut numbers = futures::future::join_all([1, 1, 2].map(renew)).await;
+        numbers.sort();
+        assert!(word.number < numbers[0], "{word:?} {numbers:?}");
+        assert!(numbers.windows(2).all(|pair| pair[1] - pair[0] >= 1_000_000_000), "{numbers:?}");
+    });
+}

@@ -73,16 +73,7 @@ fn decide_output(fixture: &mut Fixture, id: JobId) -> (SessionId, TransactionId)
     let chunk = OutputChunk { span: fixture.write(session), pieces: vec![(PartitionId(1), piece)] };
     execute(fixture, session, id, PrepareOutput(transaction, vec![chunk])).unwrap();
     let checkpoint = Checkpoint { epoch: transaction.epoch, manifest: fixture.write(session) };
-    let (extents, seen) = Default::default();
-    let decision = CompleteCheckpoint {
-        generation,
-        checkpoint,
-        extents,
-        is_staged: false,
-        seen,
-        answers: None,
-        is_committed_here: true,
-    };
+    let decision = CompleteCheckpoint { is_committed_here: true, ..CompleteCheckpoint::new(generation, checkpoint) };
     execute(fixture, session, id, decision).unwrap();
     (session, transaction)
 }

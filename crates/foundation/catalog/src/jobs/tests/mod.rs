@@ -37,16 +37,7 @@ fn run(fixture: &mut Fixture, job_id: JobId, epochs: u64, key: ColumnType) {
     execute(fixture, session, job_id, Declare(TableSchema::new("totals").key("key", key))).unwrap();
     for (previous, epoch) in (0..epochs).map(|previous| (Epoch(previous), Epoch(previous + 1))) {
         let checkpoint = Checkpoint { epoch, manifest: fixture.write(session) };
-        let (extents, seen) = (BTreeSet::new(), BTreeSet::new());
-        let decision = CompleteCheckpoint {
-            generation,
-            checkpoint,
-            extents,
-            is_staged: false,
-            seen,
-            answers: None,
-            is_committed_here: false,
-        };
+        let decision = CompleteCheckpoint::new(generation, checkpoint);
         execute(fixture, session, job_id, decision).unwrap();
         let description = EpochDescription { epoch, previous, transactions: Vec::new(), offsets: Vec::new() };
         let commit = Commit { description, transactions: Vec::new() };

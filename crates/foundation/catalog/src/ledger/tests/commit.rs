@@ -128,17 +128,8 @@ fn a_copy_from_between_a_decision_and_its_commit_gives_the_epoch_the_same_time()
     let (mut books, ids) = (Books::new(), [id(0, 1, 0)]);
     books.prepare(ids[0]).unwrap();
     let checkpoint = Checkpoint { epoch: Epoch(1), manifest: books.fixture.write(books.writer) };
-    let (generation, extents, seen) = Default::default();
     let at = |now_ms| crate::Context { session: books.writer, index: 100, now_ms, running_ms: 0 };
-    let decision = CompleteCheckpoint {
-        generation,
-        checkpoint,
-        extents,
-        is_staged: false,
-        seen,
-        answers: None,
-        is_committed_here: false,
-    };
+    let decision = CompleteCheckpoint::new(Default::default(), checkpoint);
     decision.apply(&mut books.fixture.catalog, &at(1000)).unwrap();
 
     let times = [1041, 17_000].map(|now_ms| {

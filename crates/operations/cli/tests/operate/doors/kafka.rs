@@ -68,7 +68,7 @@ fn each_kafka_request_needs_its_own_right() {
     });
 }
 
-fn commit(group: &'static str, offset: i64) -> OffsetCommitRequest {
+pub(super) fn commit(group: &'static str, offset: i64) -> OffsetCommitRequest {
     let offset = OffsetCommitRequestPartition::default().with_committed_offset(offset);
     let topic = OffsetCommitRequestTopic::default().with_name(readings()).with_partitions(vec![offset]);
     OffsetCommitRequest::default().with_group_id(GroupId(group.into())).with_topics(vec![topic])

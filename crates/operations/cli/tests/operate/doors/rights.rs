@@ -86,7 +86,7 @@ fn a_vendor_writes_and_reads_only_its_own_topics() {
         let prices = TopicName("prices".into());
         let id = topics.iter().find(|it| it.name.as_ref() == Some(&prices)).unwrap().topic_id;
         let mut both = fetch();
-        both.topics.insert(0, both.topics[0].clone().with_topic(prices));
+        both.topics.insert(0, both.topics[0].clone().with_topic(prices.clone()));
         let by_id = fetch().with_topics(vec![
             FetchTopic::default().with_topic_id(id).with_partitions(both.topics[0].partitions.clone()),
         ]);
@@ -100,6 +100,11 @@ fn a_vendor_writes_and_reads_only_its_own_topics() {
                 served
             );
         }
+        let mut commit = super::kafka::commit("clerks", 1);
+        commit.topics.push(commit.topics[0].clone().with_name(prices));
+        let answers = wire.call(8, &commit).await.unwrap().topics;
+        let codes = Vec::from_iter(answers.iter().map(|it| it.partitions[0].error_code));
+        assert_eq!(codes, [0, ErrorCode::TopicAuthorizationFailed.code()]);
     });
     cluster.await_log("log", &["uses a right", "vendor", "127.0.0.1", "produce", "readings"]);
     cluster.await_log("log", &["is refused", "clerk", "produce:readings"]);

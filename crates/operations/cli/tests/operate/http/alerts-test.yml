@@ -42,12 +42,16 @@ tests:
       - { series: 'weir_query_errors_total{job="weir", instance="a", sqlstate="57P03"}', values: 0+9x80 }
       - { series: 'weir_sql_connections{job="weir", instance="a"}', values: 90x80 }
       - { series: 'weir_sql_connections_limit{job="weir", instance="a"}', values: 100x80 }
+      - { series: 'weir_failing_views{job="weir", instance="a"}', values: 1x80 }
+      - { series: 'weir_jobs_not_running{job="weir", instance="a"}', values: 1x80 }
       - { series: 'weir_table_floor_rising{job="weir", instance="a", table="intervals"}', values: 0x80 }
     promql_expr_test:
       - expr: count by (alertname) (ALERTS{alertstate="firing"})
         eval_time: 20m
         exp_samples:
           - { labels: '{alertname="WeirOutputIsLate"}', value: 1 }
+          - { labels: '{alertname="WeirViewFails"}', value: 1 }
+          - { labels: '{alertname="WeirAddedJobDoesNotRun"}', value: 1 }
           - { labels: '{alertname="WeirTransactionIsStuck"}', value: 1 }
           - { labels: '{alertname="WeirHasNoQuorum"}', value: 1 }
           - { labels: '{alertname="WeirFilesAreUnavailable"}', value: 1 }

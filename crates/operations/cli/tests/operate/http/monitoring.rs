@@ -108,6 +108,7 @@ fn check_clients_are_counted(cluster: &LocalCluster) {
     let expected = [
         (r#"weir_consumer_lag_records{group="watchers",topic="readings"}"#, 3.0),
         (r#"weir_produce_errors_total{error="MessageTooLarge"}"#, 1.0),
+        (r#"weir_produce_errors_total{error="InvalidTimestamp"}"#, 0.0),
         (r#"weir_query_errors_total{sqlstate="42P01"}"#, 1.0),
         (r#"weir_table_rows{table="intervals"}"#, 4.0),
         (r#"weir_table_floor_rising{table="intervals"}"#, 1.0),

@@ -10,9 +10,20 @@ use weir_runtime::version::Versions;
 pub fn check_versions(job: &Path) -> Result<()> {
     let said = version_of(job)?;
     // A program that does without `weir::main` does not say.
-    let Some(version) = said.strip_prefix("weir-job ").or(said.strip_prefix("weir ")) else { return Ok(()) };
-    let theirs = version.split(['(', ')']).nth(1).and_then(|versions| versions.parse().ok());
-    weir::program::check_fit(theirs, Versions::own()).with_context(|| format!("cannot use {}", job.display()))
+    if !said.starts_with("weir-job ") && !said.starts_with("weir ") {
+        return Ok(());
+    }
+    weir::program::check_fit(versions_in(&said), Versions::own())
+        .with_context(|| format!("cannot use {}", job.display()))
+}
+
+/// Whether `job` says that its build [is obsolete](Versions::is_obsolete). Fails if it cannot be run.
+pub(crate) fn is_obsolete(job: &Path) -> Result<bool> {
+    Ok(versions_in(&version_of(job)?).is_some_and(Versions::is_obsolete))
+}
+
+fn versions_in(said: &str) -> Option<Versions> {
+    said.split(['(', ')']).nth(1)?.parse().ok()
 }
 
 /// Whether `job` is a build of `weir`, and so runs billing.

@@ -26,11 +26,12 @@ use futures::future::OptionFuture;
 use serde::{Deserialize, Serialize};
 use tokio::sync::{Mutex, Notify, OnceCell, watch};
 use tokio::task::spawn_blocking;
-use weir::program::{Image, OWN_IMAGE, Vouched};
+use weir::program::{Image, OBSOLETE, OWN_IMAGE, Vouched};
 use weir_catalog::job::{JobRelease, ListSavepoints, OfferFirstProgram, Program, Release, ReleaseId, Savepoint};
 use weir_catalog::jobs::ListAddedPrograms;
 use weir_meta::Voters;
 
+pub(crate) use self::build::is_obsolete;
 pub use self::build::{check_versions, is_weir};
 pub(crate) use self::copies::download_program;
 pub use self::copies::{PIECE_PATH, Piece, copy_of};
@@ -42,6 +43,8 @@ const HALTED_PAUSE: Duration = Duration::from_secs(5);
 /// How often, and how many times, a machine asks after an upgrade that it has been told to expect.
 const ASKING_PAUSE: Duration = Duration::from_secs(1);
 const ASKINGS: usize = 90;
+/// For a program to say what it was built with.
+const VERSION_PATIENCE: Duration = Duration::from_secs(10);
 
 /// What a machine says of the job's program.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -76,6 +79,8 @@ pub(crate) struct Programs {
     held: RefCell<Vec<Weak<Program>>>,
     /// The files that have been hashed.
     hashed: Mutex<BTreeMap<PathBuf, Image>>,
+    /// For the digest of each program that has been asked, whether its build is obsolete.
+    obsolete: RefCell<BTreeMap<String, bool>>,
     /// Copies are made and removed one at a time.
     writing: Mutex<()>,
     finishing: Arc<Mutex<()>>,
@@ -211,10 +216,28 @@ impl Site {
         }
         let advice =
             || format!("put the file with the SHA-256 {digest} at {path}, or deploy another with `weir upgrade`");
-        match self.keep(program).await {
-            Err(error) => own().await.or(Err(error)).with_context(advice),
-            kept => kept,
+        let copy = match self.keep(program).await {
+            Ok(copy) => copy,
+            Err(error) => return own().await.or(Err(error)).with_context(advice),
+        };
+        ensure!(
+            !self.is_obsolete(program).await,
+            "{OBSOLETE}. Build the job again, and run `weir upgrade --job PATH`. For billing, PATH is this `weir`"
+        );
+        Ok(copy)
+    }
+
+    /// Whether this machine has a copy of `program`, and that was built with a release whose programs must not be run.
+    pub(crate) async fn is_obsolete(&self, program: &Program) -> bool {
+        if let Some(&known) = self.programs.obsolete.borrow().get(&program.digest) {
+            return known;
         }
+        let Ok(Some(copy)) = self.sound_copy(program).await else { return false };
+        let answer = self.host.timeout(VERSION_PATIENCE, spawn_blocking(move || is_obsolete(copy.path()))).await;
+        // Whoever runs a program that cannot answer reports what is wrong with it.
+        let Ok(Ok(Ok(answer))) = answer else { return false };
+        self.programs.obsolete.borrow_mut().insert(program.digest.clone(), answer);
+        answer
     }
 
     /// Offers the catalog this machine's file as the job's first program, and again whenever the file changes.

@@ -1,6 +1,6 @@
 //! Jobs in SQL. The catalog has their plans, and `weir` itself runs those, so machines keep no copies.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::path::Path;
 use std::process::Stdio;
 use std::time::Duration;
@@ -89,18 +89,8 @@ pub(crate) async fn plan(
     let previous = newest.as_ref().and_then(|it| it.plan.clone());
     drops.extend(previous.as_ref().map(|_| Changes::ANY_PART.to_owned()));
     let request = PlanRequest { statements, previous, release: release.id.0 + 1, drops: drops.clone(), version, parts };
-    let request = serde_json::to_vec(&request)?;
-    let ask = async {
-        let mut command = tokio::process::Command::new(OWN_IMAGE);
-        command.arg0("weir").arg("plan-sql").env_remove(crate::process::NODE_VARIABLE).kill_on_drop(true);
-        let mut child = command.stdin(Stdio::piped()).stdout(Stdio::piped()).spawn()?;
-        child.stdin.take().expect("it is piped").write_all(&request).await?;
-        child.wait_with_output().await
-    };
-    let answer = tokio::time::timeout(PLANNING_PATIENCE, ask).await.ok().transpose()?;
-    let answer = answer.filter(|answer| answer.status.success()).context("the statements are too complex to plan")?;
-    let Planned { plan, views, successors } =
-        Question::answer_in(&answer.stdout).with_context(|| format!("in {path}"))?;
+    let answer = run("plan-sql", &request).await?.context("the statements are too complex to plan")?;
+    let Planned { plan, views, successors } = Question::answer_in(&answer).with_context(|| format!("in {path}"))?;
     if let Some(view) = views.dropped.difference(&drops).next() {
         let is_word = view.chars().all(|it| it.is_ascii_alphanumeric() || it == '_');
         let option = if is_word { format!("--drop {view}") } else { weir_engine::drop_option(view) };
@@ -115,6 +105,25 @@ pub(crate) async fn plan(
         Course { revision, staged }
     });
     Ok((program, views, course))
+}
+
+/// For each view of the stored `plan` that something else may read, by its table: a sentence that says what does.
+pub(crate) async fn readers(plan: &str) -> Result<BTreeMap<String, String>> {
+    Question::answer_in(&run("readers-in-sql", &plan).await?.context("cannot read the job's plan")?)
+}
+
+/// What this hidden command of `weir` prints for `request`, unless it crashes or takes too long.
+async fn run(name: &str, request: &impl Serialize) -> Result<Option<Vec<u8>>> {
+    let request = serde_json::to_vec(request)?;
+    let ask = async {
+        let mut command = tokio::process::Command::new(OWN_IMAGE);
+        command.arg0("weir").arg(name).env_remove(crate::process::NODE_VARIABLE).kill_on_drop(true);
+        let mut child = command.stdin(Stdio::piped()).stdout(Stdio::piped()).spawn()?;
+        child.stdin.take().expect("it is piped").write_all(&request).await?;
+        child.wait_with_output().await
+    };
+    let answer = tokio::time::timeout(PLANNING_PATIENCE, ask).await.ok().transpose()?;
+    Ok(answer.filter(|answer| answer.status.success()).map(|answer| answer.stdout))
 }
 
 impl Alone {

@@ -22,7 +22,7 @@ const MEND_JOB: &str = "It went back to its last checkpoint, and nothing is coun
 const CHECK_SYSTEM: &str = "Nothing is lost or counted twice. Look at the source or the sink that the recoveries name.";
 const CHECK_RECOVERIES: &str = "Look at the machine that the recoveries name, and drain it if it keeps dropping out.";
 const CHECK_MEMORY: &str = "Nothing is lost or counted twice. If this lasts, see how the worker ended, in \
-    logs/machine.log on its machine. Signal 6 or 9 may mean that its state has outgrown the memory: then add \
+    the output of its `weir machine` (logs/machine.log, for `weir up`). Signal 6 or 9 may mean that its state has outgrown the memory: then add \
     memory. Adding machines and `weir rescale` spreads keyed state, but not a broadcast table, such as the prices, which \
     every worker keeps whole. If only one machine keeps dropping out, drain it.";
 const FREE_SPACE: &str =

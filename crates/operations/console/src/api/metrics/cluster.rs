@@ -3,7 +3,7 @@
 use weir_catalog::ledger::Waiting;
 use weir_cluster::Overview;
 use weir_cluster::added_jobs::{JobState, JobStatus};
-use weir_engine::report::{CheckpointReport, JobReport, StageReport};
+use weir_engine::report::{CheckpointReport, JobReport, StageReport, Stoppage};
 
 use super::Sheet;
 
@@ -58,6 +58,8 @@ fn commits(sheet: &mut Sheet, overview: &Overview, waiting: Option<Waiting>) {
 }
 
 fn added_jobs(sheet: &mut Sheet, jobs: &[JobStatus]) {
+    let stopped = jobs.iter().filter(|job| job.state != JobState::Running).count();
+    sheet.metric("weir_jobs_not_running", "How many added jobs do not commit.").set(stopped as f64);
     // Prometheus gives the label `job` a meaning of its own.
     let mut each = |name, help, value: fn(&JobStatus) -> Option<f64>| {
         sheet.metric(name, help).by("name", jobs.iter().filter_map(|job| Some((&job.name, value(job)?))));
@@ -73,6 +75,8 @@ fn flow(sheet: &mut Sheet, job: &JobReport) {
     sheet.metric("weir_generation", "Grows with each recovery or change of the job.").set(job.generation.0 as f64);
     sheet.metric("weir_workers", "The workers that run the job.").set(job.workers.len() as f64);
     sheet.metric("weir_lag_peak_seconds", "The lag just before the latest commit.").set(job.lag.peak.as_secs_f64());
+    let failing = job.stopped_views.iter().filter(|view| matches!(view.cause, Stoppage::Failed(_))).count();
+    sheet.metric("weir_failing_views", "Views that have no answer, because a row fails.").set(failing as f64);
     let uncommitted = job.lag.uncommitted_records as f64;
     sheet.metric("weir_uncommitted_records", "In the sources, and not committed.").set(uncommitted);
     let watermark = job.watermark_ms.map(|time_ms| time_ms as f64 / 1000.0);

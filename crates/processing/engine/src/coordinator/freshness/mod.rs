@@ -131,10 +131,15 @@ impl Freshness {
         between(self.marks.last().expect("there is always a mark").at_ms, now_ms)
     }
 
+    /// When the oldest record arrived that a mark has seen and no commit covers, with its source and its partition.
+    pub fn oldest_unread(&self) -> Option<(i64, &str, u32)> {
+        let arrival = |(source, partition, offset)| Some((self.arrival(source, partition, offset)?, source, partition));
+        self.partitions().filter_map(arrival).min()
+    }
+
     fn update(&mut self) {
-        let arrivals =
-            self.partitions().filter_map(|(source, partition, offset)| self.arrival(source, partition, offset));
-        self.covers_ms = arrivals.fold(self.barrier_ms.min(self.next_mark_ms), i64::min);
+        let oldest_ms = self.oldest_unread().map_or(i64::MAX, |(at_ms, ..)| at_ms);
+        self.covers_ms = oldest_ms.min(self.barrier_ms).min(self.next_mark_ms);
         let spent = self.marks.partition_point(|mark| mark.at_ms < self.covers_ms).saturating_sub(1);
         self.marks.drain(..spent);
     }

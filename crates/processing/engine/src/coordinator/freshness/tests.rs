@@ -39,6 +39,7 @@ fn punctual_commits_do_not_hide_one_partition_that_falls_behind() {
     commit(&mut freshness, 60_000, [60_000, 22_000]);
     let lag = freshness.lag(61_000);
     assert_eq!((seconds(lag.now), lag.uncommitted_records), (39, 38_000));
+    assert_eq!(freshness.oldest_unread(), Some((22_001, "in", 1)));
 }
 
 #[test]

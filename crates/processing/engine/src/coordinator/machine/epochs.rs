@@ -13,6 +13,8 @@ use weir_runtime::Moment;
 
 use super::timeliness::lag_to_judge;
 use super::{Coordinator, Effect, Phase, push_bounded, tell_all};
+use crate::coordinator::brokers::{Brokers, Server};
+use crate::coordinator::freshness::Freshness;
 use crate::coordinator::roster::machines;
 use crate::coordinator::run::{Prepared, Run, Step};
 use crate::protocol::Order;
@@ -86,6 +88,7 @@ impl Coordinator {
         tracing::info!(generation = run.generation.0, epoch = epoch.0, took_ms, lag_ms, "an epoch is committed");
         let [decision_us, commit_us, total_us] = [decision, commit, total].map(|time| time.as_micros() as u64);
         tracing::debug!(target: "phases", epoch = epoch.0, decision_us, commit_us, total_us, "a checkpoint is over");
+        trace_oldest_unread(&self.freshness, &self.stalls.brokers, run, epoch, committed_at_ms);
         push_bounded(&mut self.report.checkpoints, report, KEPT_CHECKPOINTS);
         (self.report.committed, self.report.problem) = (epoch, None);
         self.failures = 0;
@@ -104,5 +107,18 @@ impl Coordinator {
         self.complete_next();
         self.stalls.note_commit(total);
         self.settle_blame(now, &at_work);
+    }
+}
+
+/// Says which partition sets the lag after the commit of `epoch`.
+fn trace_oldest_unread(freshness: &Freshness, brokers: &Brokers, run: &Run, epoch: Epoch, now_ms: i64) {
+    if tracing::enabled!(target: "phases", tracing::Level::DEBUG)
+        && let Some((arrived_ms, source, partition)) = freshness.oldest_unread()
+    {
+        let (worker, of_partitions) = run.reader_of(source, partition).unzip();
+        let broker =
+            if let Server::Broker(machine) = brokers.server_of(source, partition) { Some(machine) } else { None };
+        let (epoch, age_ms) = (epoch.0, now_ms - arrived_ms);
+        tracing::debug!(target: "phases", epoch, age_ms, source, partition, worker, of_partitions, broker, "the oldest unread record");
     }
 }

@@ -38,8 +38,8 @@ use self::switch::Switch;
 use self::timeliness::Timeliness;
 use super::brokers::Brokers;
 use super::busy::Busy;
-use super::claims::Claims;
 use super::freshness::Freshness;
+use super::placement;
 use super::probe::Probe;
 use super::roster::{Member, Roster};
 use super::run::{Run, Step};
@@ -61,7 +61,6 @@ pub(super) struct Coordinator {
     /// Whether the cluster's version lets a worker own several ranges.
     pub can_lend_keys: bool,
     roster: Roster,
-    claims: Claims,
     phase: Phase,
     /// That of the plan.
     revision: Revision,
@@ -188,7 +187,6 @@ impl Coordinator {
         let is_planned = assignment.handed_over_at.is_some_and(|last| last.0 + 1 == claimed.0);
         let mut coordinator = Coordinator {
             roster: Roster::new(settings.workers, is_first_start || is_planned),
-            claims: Claims::default(),
             settings,
             parts,
             can_overlap: false,
@@ -324,9 +322,9 @@ impl Coordinator {
         match &mut self.phase {
             Phase::Preparing { recovered, .. } => {
                 let (generation, checkpoint) = recovered.take().expect("there is no deadline before recovery");
-                let run = Run::new(generation, self.roster.choose(), &checkpoint);
+                let mut run = Run::new(generation, self.roster.choose(), &checkpoint);
                 let routes = Routes::new(run.members.len(), self.settings.most_direct_workers);
-                let owners = self.can_lend_keys.then(|| self.claims.deal(&self.roster.places, &run.members));
+                let owners = self.can_lend_keys.then(|| placement::owners(&self.roster.places, &run.members));
                 let deployments = run.deployments(
                     (routes, owners),
                     patience,
@@ -335,7 +333,7 @@ impl Coordinator {
                     &self.parts,
                     &self.stalls.brokers,
                 );
-                self.readers = Some(run.readers(&deployments));
+                self.readers = Some(run.readers());
                 for (member, deployment) in run.members.iter().zip(deployments) {
                     self.effects.push_back(Effect::Send(member.session, Order::Deploy(Box::new(deployment))));
                 }

@@ -64,7 +64,6 @@ impl Coordinator {
         let preparing = Phase::Preparing { recovered: None, not_before: now + pause };
         match std::mem::replace(&mut self.phase, preparing) {
             Phase::Running(run) => {
-                self.claims.are_large = run.activities.iter().any(|activity| activity.has_large_share);
                 tell_all(&mut self.effects, &run, Order::Stop(run.generation));
                 self.effects.push_back(Effect::Recover { after: Duration::ZERO });
             }

@@ -53,14 +53,18 @@ impl Coordinator {
             faults::reached("job-moves-off-a-slow-machine");
             self.change(now, format!("{machine} is slow"));
         } else if self.roster.has_gathered(now) && self.roster.has_better_than(&run.members) {
-            let has_newcomer = self.roster.choice().iter().any(|member| run.place_of(member.session).is_none());
-            if slow.is_none() || has_newcomer {
+            let choice = self.roster.choice();
+            let newcomers = choice.iter().filter(|member| run.place_of(member.session).is_none()).count();
+            if (slow.is_none() || newcomers > 0) && self.timeliness.may_grow_by(newcomers as f64 / choice.len() as f64)
+            {
                 self.change(now, "more workers are available".to_owned());
             }
-        } else if slow.is_none() && self.claims.are_partial() && self.report.committed > run.first_epoch {
-            faults::reached("worker-takes-back-more-keys");
-            self.change(now, "a worker that has returned takes back more of its keys".to_owned());
         }
+    }
+
+    /// Whether shorter waits than usual should count against a machine. A generation's start makes any job fall behind.
+    pub fn is_in_a_hurry(&self, now: Moment) -> bool {
+        self.freshness.is_falling_behind() && !self.timeliness.is_starting(now)
     }
 
     fn needless_suspects(&self) -> impl Iterator<Item = &Member> {

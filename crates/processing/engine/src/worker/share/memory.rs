@@ -6,7 +6,7 @@ use std::task::Poll;
 use std::time::Duration;
 
 use futures::future::LocalBoxFuture;
-use weir_runtime::faults::{planted, reached};
+use weir_runtime::faults::reached;
 use weir_state::{StateError, StateFailure};
 
 use super::{Share, buffered_bytes};
@@ -21,12 +21,6 @@ const BUFFER_BYTES: u64 = 32 << 20;
 const BUDGET_PER_OUTPUT: u64 = 8;
 /// Less than this comes back quickly enough as records ask for it.
 const LEAST_READ_AHEAD_BYTES: usize = 16 << 20;
-/// Steps cut what a worker that returns must read at once to a quarter. They are off, since on separate machines each
-/// generation adds 1.5 to 2 s of lag whatever it reads. Turn them on once one adds less than the read that they save.
-/// See `journal/where-the-time-goes.md`.
-const RETURNS_IN_STEPS: bool = false;
-/// Reading and decoding this much takes about as long as the rest of a new generation's start.
-const LARGE_SHARE_BYTES: usize = 64 << 20;
 /// The pages may be idle, so this is the most that reading them ahead can add to a recovery.
 const LONGEST_READ_AHEAD: Duration = Duration::from_secs(2);
 
@@ -71,13 +65,6 @@ impl Share {
             tracing::info!(memory_bytes, read_bytes, took_ms, "the state is back in memory");
         }
         Ok(())
-    }
-
-    /// Whether a worker that took all of it over at once would keep the others waiting.
-    pub(super) fn is_large(&self) -> bool {
-        let (budget, usage) = (&self.context.budget, self.context.budget.usage());
-        RETURNS_IN_STEPS && usage.memory_bytes + usage.absent_bytes >= LARGE_SHARE_BYTES && budget.has_room_for_all()
-            || planted("every-share-is-large")
     }
 
     /// Pages get what archives and output leave.

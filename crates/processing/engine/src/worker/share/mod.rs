@@ -397,7 +397,6 @@ impl Share {
             awaited: self.aligning().and_then(|stage| exchange.silent_peers(stage).next()),
             queue,
             headway: self.headway(&dataflow),
-            has_large_share: self.is_large(),
         }
     }
 

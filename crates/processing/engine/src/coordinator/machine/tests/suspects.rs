@@ -142,3 +142,20 @@ fn a_slow_machine_keeps_no_other_from_returning() {
     assert_eq!(commit_after(&mut job, SECOND)[1..], ["stop 0 1", "recover"]);
     assert!(job.recover()[0].ends_with("to 0 2 3"));
 }
+
+#[test]
+fn no_worker_returns_and_nobody_is_hurried_while_a_generation_catches_up() {
+    let mut job = Harness::running(4);
+    assert_eq!([job.suspect(&[3]), job.recover()].concat(), ["stop 0 1 2 3", "recover"]);
+    assert_eq!(job.wait(2 * SECOND), ["deploy 1 to 0 1 2"]);
+    assert_eq!(job.suspect(&[]), NOTHING);
+    assert_eq!(
+        [job.hear_all(|| Progress::Running), job.hear_all(|| Progress::CaughtUp)].concat(),
+        ["inject 2 to 0 1 2"]
+    );
+    assert_eq!([job.wait(RETURNING), job.commit()].concat(), ["completed 2 to 0 1 2"]);
+    assert_eq!([job.wait(3 * SECOND), job.commit_now()].concat(), ["completed 3 to 0 1 2"]);
+    assert!(job.coordinator.freshness.is_falling_behind() && !job.coordinator.is_in_a_hurry(job.now));
+    assert_eq!(commit_after(&mut job, 3 * SECOND), ["completed 4 to 0 1 2"]);
+    assert_eq!(commit_after(&mut job, SECOND), ["completed 5 to 0 1 2", "stop 0 1 2", "recover"]);
+}
