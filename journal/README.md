@@ -50,6 +50,7 @@ These twenty explain the most, in this order:
 | [incarnations](incarnations.md) | restores, copies and new foundings: how far numbers jump, and how a copy is told |
 | [formats](formats.md) | replaying old journals with a frozen catalog, converting by names, and six encodings |
 | [cluster-version](cluster-version.md) | one version that is raised by hand, a stand-in for the next release, and stored samples |
+| [one-release-back](one-release-back.md) | why nothing of 0.2.0 runs beside this release, and the rolling upgrade from the real 0.3.0 |
 | [large-catalog](large-catalog.md) | snapshots in pieces, and scans in batches, for 1.6 million extents |
 | [paged-views](paged-views.md) | readers get what changed, in pages, and the leader never walks the ledger's runs |
 | [jobs-by-id](jobs-by-id.md) | the catalog keeps each job under an id, in the format of 0.3.0 |
@@ -123,6 +124,7 @@ These twenty explain the most, in this order:
 | [many-machines](many-machines.md) | the target with its history, on separate machines |
 | [where-the-time-goes](where-the-time-goes.md) | each phase of a checkpoint and of a recovery on 50 machines, beside the limit |
 | [shares](shares.md) | which keys move when a worker goes, and what the others keep |
+| [first-epochs](first-epochs.md) | the partition that a new generation left unread, and when a move or a return is worth its cost |
 | [short-checkpoints](short-checkpoints.md) | what the slowest checkpoints were doing: late flushes, needless moves, splits all at once, and large manifests |
 | [recovery-at-full-state](recovery-at-full-state.md) | what the seconds of a recovery consist of |
 | [pages](pages.md) | five ways to keep values beyond memory, and the aims that were missed |
@@ -170,6 +172,7 @@ These twenty explain the most, in this order:
 | [promises-after-columns-and-backups](promises-after-columns-and-backups.md) | 59 runs against 135 promises |
 | [promises-after-recoding-and-sql](promises-after-recoding-and-sql.md) | the promises of recoding, buckets, room for input, moving votes and SQL |
 | [promises-before-0-2-0](promises-before-0-2-0.md) | all 62 scenarios, on the frozen code |
+| [promises-before-0-4-0](promises-before-0-4-0.md) | 183 promises, now with several jobs, rights, a slow bucket and short intervals, on an overloaded computer |
 | [checks-of-0-2-0](checks-of-0-2-0.md) | 20,400 new seeds, the audits, and a fresh clone |
 | **Running it** | |
 | [upgrades](upgrades.md) | why state that decodes may still be wrong, and switching programs in one command |
@@ -212,7 +215,9 @@ These twenty explain the most, in this order:
 | [cost-of-servers](cost-of-servers.md) | the same for brokers, stores and voters |
 | [cost-of-coding](cost-of-coding.md) | why relays and coded flushes took half as much CPU again, and what won it back |
 | [figures-before-0.1.0](figures-before-0.1.0.md) | earlier builds beside Flink, on 45 machines, and with 1,000 workers |
+| [figures-of-earlier-releases](figures-of-earlier-releases.md) | each release beside the one before, from 0.1.0 to shortly before 0.4.0 |
 | [small-change](small-change.md) | padding, reading ahead, slower sweeps and the merges' zone; what the dictionaries really cost |
+| [fifth-pass](fifth-pass.md) | why workers read from the bucket, and why their free memory is needed |
 | [bytes-in-their-zone](bytes-in-their-zone.md) | a broker in the producer's zone that relays columns, and leaders that follow their readers |
 | [metrics-of-clients](metrics-of-clients.md) | a page in the supervisor's memory, a process 1 that only stands by, and more names in a certificate |
 | [proxy-in-front](proxy-in-front.md) | advertised addresses, and a health check that follows the verdict |

@@ -56,7 +56,7 @@ The same test found three more. A first job's source with a start passed compact
 | Read the view's own state, which counts the copies of each row | Chosen. No new state, and it works for views that earlier releases made |
 
 That state lies downstream of its readers' inputs, so an operator beside the node reads it through an alias, in the first epoch. The view buffers its changes meanwhile: making it wait could deadlock, since it shares a stage with the new views.
-Readers' projections no longer merge through such a view, or they would pass its node by. A view that has left out a row of over 4 MiB lends nothing, and the checkpoint says which those are.
+Readers' projections no longer merge through such a view, or they would pass its node by. A view that has left out a row of over 4 MiB lends nothing, so the checkpoint says which views are complete.
 
 The checkpoint also says which nodes were served so. Without that, the next generation would read the topic for them as well (the planted bug `loan-is-forgotten`). The same holds for a replay that began before the cluster version was raised.
 

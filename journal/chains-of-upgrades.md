@@ -27,3 +27,11 @@ With U1 to U16 fixed, seed 0 still found V92. With that fixed, seeds 0 to 9 foun
 ## What it misses
 
 Its topics are small, so a view nearly always catches up in one epoch: one of some 1,800 readings met one that had not. Long replays are left to `sqljob/tests/replays.rs`. It has one machine, and no job in Rust.
+
+## With windows
+
+No source had a watermark, so the chains could not see [a renamed source that judged late records again](bugs/three-doubts-about-upgrades.md#a-renamed-source-judged-late-records-again). `--windows` now draws watermarks, closed windows, a join within a range of time, and renamed sources. It is an option, so that the old seeds keep their steps.
+
+The check works out lateness and watermarks from the records, and takes neither from Weir. That is possible only because no partition is idle or added, which leaves those cases to `sqljob/tests/windows`.
+
+On the code before the fix, each of the seeds 0 to 14 found an unasked change, and nothing else. After it, the seeds 0 to 19 found nothing. All ran once, on Weir's own log.

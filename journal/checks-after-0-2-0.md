@@ -122,7 +122,7 @@ Three looked at `30abdfc0` for 50 to 55 minutes each. Four then tried the fixes,
 **What it taught.** Every test of Q11's planner has found a way for a view to lose its past in silence, six in a row now. The checks reasoned about how a plan had been chosen, and each missed a case. V250 judges only the finished plan, but still guesses which old view a new one succeeds.
 And each guess at a client's intent from its requests has broken another client (V171, V224).
 
-**What all fixes cost.** Three standard runs of each build in turn on a quiet computer, with seed 8841. [performance.md](../docs/performance.md#the-standard-run-of-030) has the other figures.
+**What all fixes cost.** Three standard runs of each build in turn on a quiet computer, with seed 8841. [figures-of-earlier-releases.md](figures-of-earlier-releases.md#the-standard-run-of-030) has the other figures.
 
 | build | readings a CPU-second | median | workers, ns a reading | voters |
 | --- | --- | --- | --- | --- |

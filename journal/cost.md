@@ -83,7 +83,7 @@ There the means are 653 and 654, and pairs differ by up to 7% either way. A loss
 ## The price with 1 s checkpoints
 
 Both aims are missed: the priced run costs $1.083 against $1.00, and the run without a bucket $3.38 against $3.20.
-[performance.md](../docs/performance.md#the-price-with-1-s-checkpoints) has the method and the other figures. Here are all three runs of each kind, in their order.
+[figures-of-earlier-releases.md](figures-of-earlier-releases.md#the-price-with-1-s-checkpoints) has the method, and the figures of a later build. Here are all three runs of each kind, in their order.
 A byte between zones for each reading costs $0.02 for a billion.
 
 | bytes between zones for each reading | `36dc65a7`, no bucket | `725318ac`, no bucket | `725318ac`, priced |

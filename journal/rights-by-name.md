@@ -31,4 +31,4 @@ A failed view's error could have reached a reader without the right, since it wa
 | a relay between zones | The client's own broker judges, before the relay |
 | a user who is changed or removed | Its connections end within a second, as before |
 
-Rights are not in the simulator's story, whose clusters have no credentials. `cli/tests/operate/doors/rights.rs` tries them with kcat, psql, `pg_dump` and the console.
+Rights are not in the simulator's story, whose clusters have no credentials. [checks/meeting](../checks/meeting/README.md) draws them among faults and restores on real processes, and `cli/tests/operate/doors/rights.rs` tries them with kcat, psql, `pg_dump` and the console.

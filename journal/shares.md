@@ -33,7 +33,7 @@ A table already knows which patch has each of its values, and which values have 
 The program is the process's own, and a restored cluster has new processes. If a later snapshot or a compaction has changed the list, the page keeps its keys and its index, and reads all of its values.
 If it has lost a key, it is read whole. Nothing is kept after a panic, beyond the memory budget, or of types that can change without a mutable access.
 
-A worker that returns still has to read its share while all others wait, and it is often the slowest machine. So it could take a large share back two cells at a time. That is built but off, since [it lost on separate machines](where-the-time-goes.md#the-third-table).
+A worker that returns still has to read its share while all others wait, and it is often the slowest machine. So it could take a large share back two cells at a time. [That lost on separate machines](where-the-time-goes.md#the-third-table), and is deleted. Commit `6b12eaf6` has it, behind `RETURNS_IN_STEPS`.
 
 ## What it gains
 
@@ -76,7 +76,7 @@ The story `moves` strikes workers and coordinators at each step of a checkpoint,
 | a name that is used again | Pages are found by their state's name, but count only by their spans |
 | a backup, a restore or a copy | Checkpoints are as before. What is kept holds no extent, and dies with its process |
 | compaction of state | A patch that has moved has another span, so it is read again |
-| a rescale or an upgrade of the job | After a rescale, pages that stay are kept. An upgrade starts new processes. A change of the plan ends the steps |
+| a rescale or an upgrade of the job | After a rescale, pages that stay are kept. An upgrade starts new processes |
 | a rolling upgrade | Below version 3 shares are equal ranges, and pages are kept where those allow it |
 | a slow bucket or store | Pages that have not changed need no read. After 2 s the worker starts anyway, and reads the rest as records need them |
 | a second job, or few rights | Nothing is shared between jobs |

@@ -21,7 +21,7 @@ The price of the slower sweep is that dead objects, and a copy of the cluster, g
 
 ## The whole
 
-These are three runs of `d4f832da`, which also has [packed manifests and more patient compaction](short-checkpoints.md), beside the [medians before](cost.md#the-price-with-1-s-checkpoints), from another seed and machine. [performance.md](../docs/performance.md#the-price-with-1-s-checkpoints) has the method.
+These are three runs of `d4f832da`, which also has [packed manifests and more patient compaction](short-checkpoints.md), beside the [medians before](cost.md#the-price-with-1-s-checkpoints), from another seed and machine. [figures-of-earlier-releases.md](figures-of-earlier-releases.md#the-price-with-1-s-checkpoints) has the method.
 
 | bytes between zones for each reading | priced, before | priced | no bucket, before | no bucket |
 | --- | --- | --- | --- | --- |

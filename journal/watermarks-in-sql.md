@@ -31,7 +31,7 @@ So no safety rests on what is taken for idle. Sources stand still from a barrier
 A backfill does not judge lateness again. The state that remembers dropped repeats by their offsets remembers late records too, and forgets them when they expire.
 
 A changed source does judge again, and no longer knows which partitions were idle. A test by a user changed only `idle_after`, and closed windows took in records that had been rejected.
-So that length is no part of the source's id, and other changes that may alter verdicts need a `--drop`. The same test stopped a `HOP` with one record of 9999-12-31. A watermark's time must now lie in the years 1000 to 8999.
+So that length is no part of the source's id, and any other change needs a `--drop`. I first let some pass, [wrongly](bugs/three-doubts-about-upgrades.md#a-renamed-source-judged-late-records-again). The same test stopped a `HOP` with one record of 9999-12-31. A watermark's time must now lie in the years 1000 to 8999.
 
 `now()` is the median of the workers' clocks, and never goes back. The log's time stands still when nothing is appended, and the cluster's running time falls behind with each stop. One worker's clock would let one wrong clock empty a view for good.
 

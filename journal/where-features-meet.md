@@ -32,7 +32,7 @@ So a new feature that adds to the model is covered by all of those without more 
 
 ## What it found
 
-Its first run, before topics' offsets went on above their names, had 15 seeds fail because an offset was given out again, which was that open bug. It has found [one new one](bugs/W4-a-restore-went-below-an-earlier-one.md). It also noticed when a later fix made holds outlast their topic, which its model had to learn.
+Its first run, before topics' offsets went on above their names, had 15 seeds fail because an offset was given out again, which was that open bug. It has found two new ones, in [restores](bugs/W4-a-restore-went-below-an-earlier-one.md) and in [recreated topics](bugs/a-late-batch-came-back-in-a-recreated-topic.md). It also noticed when a later fix made holds outlast their topic, which its model had to learn.
 
 Each of these bugs was then planted, and the seeds were run from 0 until one failed:
 
@@ -53,8 +53,53 @@ A seed covers about three simulated minutes.
 - **A consumer was told "out of range" in a partition that had never lost a record.** A restore had made its offsets jump, and a short retention then passed over the gap. The gap stands for records that may have been lost, so the model now allows that, for topics with a short retention only.
 - **A restore of the first incarnation's backup went below the third's offsets.** The story had given its restores no record of earlier ones, which real computers keep. Without one, that is a limit in the guarantees.
 
+## What the simulator does not run
+
+The simulator's clusters have no credentials, and its ledger nodes run no SQL. Giving them logins would have covered the log's rights only, and not the ledger's, which are checked in the SQL server.
+So [checks/meeting](../checks/meeting/README.md) is a story of the same kind on real processes. One operation follows another there, while processes are killed and paused.
+
+| feature | in the simulator | on real processes |
+| --- | --- | --- |
+| rights by topic and table | | grants, changes and removals, and restores with the users of then or of now |
+| several jobs | add, rescale, upgrade, outgrow a budget, hang, remove, add again | add, remove, add again, and read as a limited user |
+| look-ups | the ledger's short path against a scan | prepared statements that outlast renames |
+| `weir.wait_for` | | after each sale, and for a record that a restore has lost |
+| a backup's moments | any that is kept | any that is kept |
+| undelete and purge | yes | yes |
+| floors | three kinds of table | a materialized view |
+
+Its first run stalled for two minutes, because its storm had killed the machines' own processes, which nothing starts again. That was the story's mistake.
+
+## New seeds before 0.4.0
+
+The aim was 10,000 new seeds on the final code. **It was missed:** 3,100 were run to the end, on a candidate a few fixes before the release. All would take about 30,000 CPU-seconds, and the computer had five to nine cores to spare for 40 minutes.
+
+| story | at `2c403a07`, from seed 5,000,000 | at `b9d69718`, from seed 6,000,000 | CPU-seconds a seed |
+| --- | --- | --- | --- |
+| `backups` | 180 | 200 | 5.0 |
+| `bucket` | 280 | 300 | 2.3 |
+| `changes` | 30 | 200 | 3.1 |
+| `few-zones` | 20 | 300 | 1.6 |
+| `growth` | 20 | 200 | 2.8 |
+| `import` | 20 | 200 | 2.3 |
+| `import-in-parts` | 20 | 200 | 2.1 |
+| `large-zones` | 20 | 100 | 3.3 |
+| `little-memory` | 20 | 200 | 2.9 |
+| `meeting` | 460, of which 1 failed | 100, of which 1 failed | 6.3 |
+| `moves` | 130 | 200 | 2.6 |
+| `moving-votes` | 20 | 100 | 2.4 |
+| `next-release` | 20 | 200 | 2.2 |
+| `offloading` | 280 | 300 | 2.5 |
+| `plain` | 30 | 300 | 2.4 |
+| all | 1,550, of which 1 failed | 3,100, of which 1 failed | 3.1 |
+
+- Seed 5000498 found [a fault of the log](bugs/a-late-batch-came-back-in-a-recreated-topic.md), which `b9d69718` has fixed.
+- Seed 6000050 found a fault of the model. The storm filled a disk, and an added job stopped, as the manual says that it does. The model knew only of stops for a small budget. It now allows the other cause after a storm that has filled a disk, and the same seed passes.
+
+On real processes, seeds 0 to 7 of `checks/meeting` passed, each with about 30 faults and three restores. Seeds 2 to 4 ran before the log's fix. With the job's name left out of the check of rights, seed 0 failed.
+
 ## What it does not cover
 
 - Topics are changed by the catalog's commands, and not over the Kafka protocol. A request that timed out may take effect later, which no exact model can follow. The log's own stories have those.
 - A copy never runs at the same moment as its original, and has no storm. One that shares the bucket is drawn only if the job's state is on the stores, since the original's job would be refused there.
-- It has no consumer groups with members, no compaction, no users and no job in SQL. `checks/upgrades` is the seeded test of upgrades in SQL, on real processes.
+- It has no consumer groups with members, and no compaction. `checks/upgrades` is the seeded test of upgrades in SQL, on real processes.

@@ -259,3 +259,57 @@ A first run on the same machines had 1,020 producers. We stopped it after four m
 From then on, the coordinator saw a lag of 3 to 21 s with checkpoints that mostly took under a second, while the clients saw up to 150 s, and one of them 235. So records spent nearly all of that time before they were in the log.
 No broker was saturated: the busiest ran its thread for 35% of the time, and waited for a core for 22%. The clients used 75 to 90% of their processors, and their hosts withheld up to 46%.
 The worst one had the hot meters. The rest points at the clients, but does not prove it, and does not explain the coordinator's lag. **The run shows nothing about the aim for many producers.**
+
+## The fourth table
+
+The question for this run: with [partitions that are read side by side, and fewer planned moves](first-epochs.md), what is the lag for ten minutes of uneven keys from 1,000 producers, without a fault, through a destroyed machine, and with a zone that stays away?
+Which partition has the oldest unread record when the lag is high? Is every bill right? One computer cannot say, since it lacks the processors for that many producers, and its one disk sets the lag.
+
+This is **one run** for 600 s, of `4015c511` with the changes `4df92924` to `1df20608`. It has the third table's method and timing, and the seed 9417, which the priced runs of `kelvane` also have. Twelve clients ran 84 of Weir's own producers each, at its defaults, and named no zones.
+The workload was `skew` with `hot_traffic` 0.05 in place of 0.3, so five meters sent 42,000 readings a second each, from five different clients. That makes 4.22 million a second. The hosts withheld less than in the third run: 0.06 cores at the median.
+
+**Every bill was right.** With the zone gone, `weir verify` passed in the parts 0/4, 1/4, 3/4, 2/12, 6/12 and 10/12, which together are the whole: 2,571,022,695 records and 46,564,688 bills.
+We had begun with twelve parts, and stopped nine. Each part reads the whole log, and the brokers' threads were full with restoring it from columns. A quarter then took 15 minutes.
+
+**No aim was met.** The lags are those of the seven clients without a hot meter. They leave out the first 30 s, which reached 17.8 s while the coordinator saw 5.9.
+
+| lag, s | aim | third table: 30 producers | now: 1,008 | as the coordinator saw it |
+| --- | --- | --- | --- | --- |
+| worst without a new generation, at 1 s, in seconds 80 to 220 | 2 | 2.0 to 2.7 | 2.5 to 2.6 | 2.3 |
+| worst without a fault, at 1 s, before second 244 | 2 | 10.9 | **5.1** | 4.8 |
+| worst at 500 ms | 1 | 15.1 | **4.2** | 2.3 |
+| a worker's machine is destroyed | 3, or 5 for untuned producers | 5.0 | **5.0 to 5.2** | 4.1 |
+| a zone is cut off, with the coordinator and two of twelve brokers | 4, or 5 | 11.0 | **6.8 to 7.0** | 6.8 |
+| worst from 10 s after that | | | 5.5 to 5.9 | 4.1 |
+| the whole run: median; p99; worst | | 1.3; 7.1; 15.8 | 1.2 to 1.3; 3.4; 7.0 | |
+| an acknowledgement: median; p99 | 0.3 at p99 | | 0.52 to 0.59; 2.6 | |
+
+There were six new generations, where the third run had 42: two moves away from one starved machine, its two returns, and the two faults. The two runs differ in their hosts and their load too, so that is not the changes' gain alone.
+No verdict followed a fault while the job caught up. After the zone's loss the coordinator's lag was usual again in 7.5 s. A calm checkpoint took 318 ms at the median and 612 at p99.
+
+### The brokers now set the lag
+
+Each of the twelve ran its thread for 52 to 66% of the time, and waited for a core for another 20 to 36%. They took 8.7 cores, where 30 producers had needed 4.0. The clients had 1 to 4 idle cores of 8, and the median server 2.4 of 3.
+The profile of one broker is flat: 24% in the kernel, 8% in coding batches, and nothing else over 6%. By arithmetic a batch has about five readings, and each broker gets up to 20,000 requests a second however many brokers there are.
+
+From second 230 the clients saw 1 to 2 s more than the coordinator, so that time passed before the log. In those minutes one broker's host withheld 0.6 cores, and later two others' 0.5 and 0.8. Only the last got a verdict, at second 568.
+
+**Four of the five hot producers fell behind,** by up to 44, 73, 78 and 207 s, nearly all of it before their acknowledgements. The fifth caught up after its first 50 s. All other records of those clients were on time: their median was 1.2 to 1.3 s.
+Five batches of 256 kB in flight are about 15,000 readings, so 42,000 a second need an answer within about 0.4 s. That is arithmetic. It would also explain the third run's hot client, and some of its run with 1,020 producers.
+
+### A first epoch can still miss a partition
+
+| generation | s from its start to its first commit | the oldest unread record moved by, s | its worker's partitions |
+| --- | --- | --- | --- |
+| a move away | 1.6 | 0 | 1 |
+| a return | 2.8 | 1.0 | 1 |
+| a move away | 1.6 | 0.1 | 1 |
+| a return | 2.0 | 0.3 | 1 |
+| the machine's loss | 1.7 | 1.3 | 1 |
+| the zone's loss | 2.0 | 0, and 0 at the second commit | 2, and then 1 |
+
+So a move still adds about 2 s, and a worker with two partitions is not the whole cause. Workers that we looked at had restored 0.3 to 0.5 s after the zone's generation began.
+A reader opens two connections in a row before its first record, and a busy broker took 50 to 225 ms to answer on a new one. Its fetch then needs the catalog and the stores, through the same busy thread.
+We take that for the cause, but the logs do not time a reader's first fetch. Readers that keep their connections and their last fetches from one generation to the next would avoid both. That is not built.
+
+The coordinator's figures are too high by the time that it took to ask where the partitions end. [One way to mend that has failed](first-epochs.md#lag-that-was-not-there). It may have brought about the first move.

@@ -270,6 +270,7 @@ L is the log, T state, U upgrades, R copies, Q answers, S stalls, and K what the
 - [L6: a confirmed commit went to the deleted topic](L6-commit-to-a-deleted-topic.md)
 - [L7: an idempotent producer dies when one of its topics was made again](L7-producer-outlives-its-topic.md)
 - [L8 and K7: librdkafka and Java stored a batch twice in a new epoch](L8-new-epochs.md)
+- [A new source started late, a renamed one judged late records again, and a view with a reader got a floor](three-doubts-about-upgrades.md)
 - [Two leads on producers: doubles under plain resets, and an offset that nobody had acknowledged](leads-on-producers.md)
 - [L9 and K4: kafkajs lost and doubled records when a broker failed](L9-kafkajs-gets-one-leader.md)
 - [Sound records got the final error of another batch](sound-records-got-anothers-error.md)
@@ -522,3 +523,4 @@ L is the log, T state, U upgrades, R copies, Q answers, S stalls, and K what the
 - [A machine did not return from a restart](W2-a-machine-did-not-return-from-a-restart.md)
 - [A late message stalled a restored cluster](W3-a-late-message-stalled-a-restored-cluster.md)
 - [A restore went below an earlier one](W4-a-restore-went-below-an-earlier-one.md)
+- [A late batch came back in a recreated topic](a-late-batch-came-back-in-a-recreated-topic.md)

@@ -30,3 +30,4 @@ So the loss depends on records that come after the check. Only handing on the ol
 
 **In 0.4.0** the drop is gone, since it let a view lose records in silence. The change is refused, and the expected failure was deleted with the drop that it set up with.
 `a_source_whose_ids_may_have_been_used_again_cannot_be_changed` replaces both tests.
+That refusal at first [left out sources with a start](three-doubts-about-upgrades.md#a-renamed-source-judged-late-records-again).

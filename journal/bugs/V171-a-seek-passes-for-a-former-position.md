@@ -32,3 +32,5 @@ So does librdkafka if it is assigned its own `position()` again, as a later inde
 Expected to fail: `a_consumer_that_has_lost_its_epoch_by_a_seek_in_the_former_topic_skips_nothing_of_the_new_one` and `a_consumer_that_checks_no_epochs_may_seek_to_its_former_position`.
 
 **Tests.** In `log/tests/simulated/outliving.rs`: `a_consumer_that_checks_epochs_learns_the_new_one_and_may_then_seek_to_its_former_position`, and the two after it. In checks/clients: `confluent-python-goes-on-or-seeks-in-a-topic-that-was-made-again`.
+
+**In 0.4.0** this guard, its tests and the cases that it left are gone: [a recreated topic goes on above its name's offsets](a-recreated-topic-goes-on-above-its-name.md).

@@ -24,3 +24,5 @@ The group forgets them when it next shares out partitions. A broker keeps 256 su
 So does a group that another member has joined and left, as a later independent test found (`checks/known/aiokafka-member-commits-its-former-position-after-another-has-come-and-gone.py`). No fix was tried for that.
 
 **Test.** `a_member_whose_session_has_expired_commits_no_former_position` in `log/tests/simulated/outliving.rs`. It was an expected failure, and now sends aiokafka's version of the request.
+
+**In 0.4.0** this guard, its tests and the cases that it left are gone: [a recreated topic goes on above its name's offsets](a-recreated-topic-goes-on-above-its-name.md).

@@ -10,7 +10,7 @@
 
 **Fix.** If a batch's first and highest timestamps are equal, its stream keeps a CRC of what follows them (`Batch::timeless_checksum`). The comparison with the log ignored timestamps already.
 
-**Cost.** One more CRC over such a batch, which was not measured. It needs cluster version 2. The retry of such a batch from before the version was raised is compared with the log, so it times out if its records have gone by then.
+**Cost.** One more CRC over such a batch, which was not measured. It needs cluster version 2. A retry is also compared by its whole CRC, which is what version 1 noted. At first it was not, so one from before the version was raised timed out once its records had gone.
 
 **Left.** A retry that is over five batches old, or whose records have other distances in time, still has nothing to be compared with. To acknowledge it could lose a record, and to refuse it could double one.
 

@@ -45,5 +45,6 @@ An independent test then ran three restores at once, and two took the same numbe
 - A clock can only add room. A cluster that has used more than a stride out of the restore's sight is passed only by it, which the guarantees list.
 - On several machines each command reserves a number, and the highest that the leader hears is used. The backup's place has all of them, but each computer only its own.
 - A voter with no journal has a word without a number. If the power fails just after the jump, such a word still causes a second one.
+- Copies of one folder that started at the same moment recorded their numbers without the second look that a restore takes, and so began a few milliseconds' worth apart. Both now share one loop. A copy's entry has random bits, since two equal entries are one file, and neither copy would see a rival.
 
 **Tests.** `simulation/tests/traps/restores.rs` has one for the clock and one for power cuts, and each catches its planted bug. The properties in `reservations.rs` now give the leader any clock, and demand the recorded number. They let every incarnation but a drill use ten days' worth under clocks that stand still. `cli/tests/operate/numbers.rs` shows the room and the refusal on real processes.
