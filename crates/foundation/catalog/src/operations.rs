@@ -461,6 +461,7 @@ queries! {
     jobs::ListAddedPrograms = 1101 since 3,
     job::CurrentRelease = 1102 since 3,
     log::ReadHeldInputs = 1103 since 4,
+    jobs::CanRead = 1260 since 4,
 
     // Objects.
     extents::DeadObjects = 36,

@@ -24,7 +24,7 @@ use weir_catalog::job::{
     JobRelease, LatestCheckpoint, ListSavepoints, ReadStaging, Refusal, ReleaseId, Staging,
 };
 pub use weir_catalog::job::{Program, Release, Savepoint};
-use weir_catalog::jobs::JobId;
+use weir_catalog::jobs::{CanRead, JobId};
 use weir_catalog::ledger::Head;
 use weir_catalog::plan::ReadPlan;
 use weir_catalog::sessions::ListSessions;
@@ -211,7 +211,10 @@ async fn prepare_and_ask(
     ensure!(!site.is_obsolete(program).await, "{OBSOLETE}. Nothing was changed. Build the job again");
     let question = Question::Check { build: spoken(site).await?, drops: program.drops.clone() };
     let check = async || ask::<stored::Fit>(site, &copy, &launch(site), &question).await;
-    let changes = check().await?.changes;
+    let stored::Fit { changes, inputs, .. } = check().await?;
+    if let Some(inputs) = inputs.filter(|_| site.known_plan().version >= ClusterVersion::FOURTH) {
+        site.query(CanRead(inputs)).await?.map_err(Refusal::Added)?;
+    }
     let absent = distribute(&site, program).await?;
     let (digest, is_staged) = (program.digest.clone(), course.is_some_and(|it| it.staged.is_some()));
     let upgraded = Upgraded { digest, changes, absent, first_epoch: None, awaits_import: false, is_staged };

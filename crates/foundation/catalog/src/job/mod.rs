@@ -216,7 +216,7 @@ pub enum Refusal {
          old file"
     )]
     NothingStaged,
-    /// An added job cannot take the program.
+    /// The job cannot take the program beside the other jobs.
     #[error("{0}. Nothing was changed")]
     Added(crate::jobs::Refusal),
 }
@@ -374,6 +374,7 @@ impl JobCommand for CompleteCheckpoint {
             );
         }
         catalog.jobs[job_id].ledger.decide(checkpoint.epoch, context);
+        catalog.release_unwritten_topics();
         catalog.switch_if_whole(job_id, generation, checkpoint.epoch);
         catalog.switch_program(job_id);
         Ok(())

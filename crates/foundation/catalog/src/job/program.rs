@@ -97,7 +97,7 @@ pub struct Upgrade {
     /// What it means for a job in SQL.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub course: Option<Box<Course>>,
-    /// For an added job: the topics that it reads, and what it needs of them.
+    /// The topics that it reads, and what it needs of them. A first job's program says so from cluster version 4 on.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub inputs: Option<DeclareInputs>,
 }
@@ -126,9 +126,7 @@ impl JobCommand for Upgrade {
             reached("upgrade-was-checked-too-early");
             return Err(Refusal::CheckedAnother);
         }
-        if job_id != JobId::FIRST {
-            catalog.admit_program(job_id, &self.inputs.unwrap_or_default()).map_err(Refusal::Added)?;
-        }
+        catalog.admit_program(job_id, self.inputs.unwrap_or_default()).map_err(Refusal::Added)?;
         let Catalog { jobs, log, plan, .. } = catalog;
         let job = &mut jobs[job_id].job;
         (job.release.next, job.sinks.next) = (Some(self.program), self.sinks);

@@ -13,7 +13,7 @@ use super::{JobId, JobSettings, JobSlot, JobUsage, Phase, PlannedJob};
 use crate::job::{Epoch, Generation, JobRelease, Program};
 use crate::log::{DeclareInputs, InputRefusal};
 use crate::sessions::Role;
-use crate::{Catalog, Command, Context, Event, JobCommand, Query};
+use crate::{Catalog, Command, Context, Event, JobCommand, JobQuery, Query};
 
 const MOST_JOBS: usize = 100;
 const MOST_WORKERS: u16 = 1000;
@@ -193,6 +193,22 @@ impl JobCommand for RemoveJob {
     }
 }
 
+/// Asks whether the job could take a program with these inputs now, beside the other jobs.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct CanRead(pub DeclareInputs);
+
+impl JobQuery for CanRead {
+    type Reply = Result<(), Refusal>;
+
+    fn answer_for(&self, job_id: JobId, catalog: &Catalog) -> Self::Reply {
+        match catalog.plan.jobs.get(&job_id).map(|job| &job.phase) {
+            Some(Phase::Stopping { .. } | Phase::Stopped { .. }) => Err(Refusal::Stopped),
+            Some(Phase::Removing) => Err(Refusal::Removing),
+            Some(Phase::Draft { .. } | Phase::Running) | None => Ok(catalog.check_inputs(job_id, &self.0)?),
+        }
+    }
+}
+
 impl Catalog {
     /// Puts `job` into the plan, unless it cannot run so.
     fn plan_job(&mut self, id: JobId, job: PlannedJob) -> Result<(), Refusal> {
@@ -214,16 +230,15 @@ impl Catalog {
         Ok(())
     }
 
-    /// Lets an added job take a program that reads these `inputs`. Its first program starts it.
-    pub(crate) fn admit_program(&mut self, job_id: JobId, inputs: &DeclareInputs) -> Result<(), Refusal> {
-        let is_draft = match self.plan.jobs[&job_id].phase {
-            Phase::Draft { .. } => true,
-            Phase::Running => false,
-            Phase::Stopping { .. } | Phase::Stopped { .. } => return Err(Refusal::Stopped),
-            Phase::Removing => return Err(Refusal::Removing),
-        };
-        self.log.admit_reader(job_id, inputs)?;
-        if is_draft {
+    /// Lets a job take a program that reads these `inputs`. An added job's first program starts it.
+    pub(crate) fn admit_program(&mut self, job_id: JobId, inputs: DeclareInputs) -> Result<(), Refusal> {
+        let program = CanRead(inputs);
+        if job_id != JobId::FIRST || self.plan.version >= ClusterVersion::FOURTH {
+            program.answer_for(job_id, self)?;
+        }
+        let Some(planned) = self.plan.jobs.get(&job_id) else { return Ok(()) };
+        self.log.add_reader(job_id, &program.0);
+        if matches!(planned.phase, Phase::Draft { .. }) {
             self.set_phase(job_id, Phase::Running);
         }
         Ok(())
@@ -267,6 +282,7 @@ impl Catalog {
             self.jobs.removed.insert(planned.name, slot.decided_epoch());
         }
         self.log.forget_reader(job_id);
+        self.release_unwritten_topics();
         self.retire_all(slot.references());
         self.revise_plan();
     }

@@ -95,7 +95,11 @@ impl Catalog {
         let unfinished = sessions.flat_map(|session| self.extents.held_by(session.id));
         let extents = BTreeSet::from_iter(slot.references().chain(unfinished).filter(|it| !it.is_object()));
         let files = extents.into_iter().map(|extent| self.extents.confirmed_bytes(extent));
-        let topics = slot.output.topics().map(|topic| self.log.bytes_of(topic));
+        let topics = slot
+            .output
+            .topics()
+            .filter(|topic| self.plan.version < ClusterVersion::FOURTH || self.writer_of(topic) == Some(job_id));
+        let topics = topics.map(|topic| self.log.bytes_of(topic));
         let held_bytes = if self.is_active(job_id) { self.log.expired_bytes_held_by(job_id) } else { 0 };
         JobUsage { own_bytes: files.chain(topics).fold(0, u64::saturating_add), held_bytes }
     }

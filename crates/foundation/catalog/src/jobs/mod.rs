@@ -19,7 +19,7 @@ use serde::{Deserialize, Serialize};
 
 pub(crate) use self::added::handle_event;
 pub use self::added::{
-    ChangeJob, DraftJob, ListAddedPrograms, ListJobs, ListedJob, Refusal, RemoveJob, Schema, files_of,
+    CanRead, ChangeJob, DraftJob, ListAddedPrograms, ListJobs, ListedJob, Refusal, RemoveJob, Schema, files_of,
 };
 pub use self::budget::{JobUsage, LEDGER_SINK};
 pub use self::planned::{JobProcess, JobSettings, Phase, PlannedJob};

@@ -100,6 +100,10 @@ impl Log {
         self.jobs_fed_by(topic).next().is_some()
     }
 
+    pub(super) fn feeds_other_job(&self, topic: &str, job_id: JobId) -> bool {
+        self.jobs_fed_by(topic).any(|id| id != job_id)
+    }
+
     /// The partitions that a program which has yet to run needs whole.
     pub(super) fn promised_partitions(&self) -> impl Iterator<Item = PartitionId> {
         let promises = self.promised_to_added.values().chain([&self.promised_topics]);

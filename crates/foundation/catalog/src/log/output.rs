@@ -2,6 +2,9 @@
 //!
 //! A worker puts its records on the stores without offsets, and *prepares* them. Once their epoch is decided, one command
 //! gives them their offsets, in all partitions at once. No producer can write to such a topic.
+//!
+//! A topic says whose output it is, and a job says which topics it still writes. A topic that has no record goes back to
+//! the producers once its job has done with it.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -9,7 +12,7 @@ use serde::{Deserialize, Serialize};
 use weir_runtime::faults::planted;
 use weir_runtime::version::ClusterVersion;
 
-use super::{BrokerId, CreateTopic, Log, NAME_WAS_USED, Page, PartitionId, StagedPiece, TopicRefusal};
+use super::{BrokerId, CreateTopic, Log, NAME_WAS_USED, Page, PartitionId, StagedPiece, Topic, TopicRefusal};
 use crate::extents::{self, ExtentId, Span};
 use crate::job::{Epoch, Generation};
 use crate::jobs::{JobId, JobSlot};
@@ -52,7 +55,10 @@ pub enum OutputRefusal {
     Missing(TransactionId),
     #[error(transparent)]
     Extent(#[from] extents::Refusal),
-    #[error("another job writes the topic `{0}`, or reads it from producers; choose another name")]
+    #[error(
+        "another job writes the topic `{0}`, or reads it from producers; choose another name. If one job is to build on \
+         another, the one that writes comes first"
+    )]
     Taken(String),
     #[error(
         "the topic `{0}` has the output of another job, which this one would repeat or contradict; delete it, or choose \
@@ -71,6 +77,7 @@ impl Output {
         self.prepared.values().flatten().map(|chunk| chunk.span.extent)
     }
 
+    /// Before cluster version 4, a job without any sink may still list those that it once had.
     pub fn topics(&self) -> impl Iterator<Item = &String> {
         self.topics.iter()
     }
@@ -92,12 +99,61 @@ impl Catalog {
     }
 
     /// An added job keeps its topics while it is stopped, and before it first opens its sinks.
-    fn writer_of(&self, topic: &str) -> Option<JobId> {
-        self.jobs.ids().into_iter().find(|&id| {
+    pub(crate) fn writer_of(&self, topic: &str) -> Option<JobId> {
+        let writes = |&id: &JobId| {
             let JobSlot { job, output, .. } = &self.jobs[id];
             let is_between_runs = id != JobId::FIRST && !job.is_established();
             output.topics.contains(topic) && (job.open_sinks().contains(OUTPUT_SINK) || is_between_runs)
-        })
+        };
+        if self.plan.version < ClusterVersion::FOURTH {
+            return self.jobs.ids().into_iter().find(writes);
+        }
+        self.log.layout.topics.get(topic)?.owner().filter(|&id| self.jobs.check(id).is_ok()).filter(writes)
+    }
+
+    /// Ends the claims of the sinks that their jobs can no longer go back to.
+    ///
+    /// A topic with records stays output for good. So does one that another job reads, since that job builds on it.
+    pub(crate) fn release_unwritten_topics(&mut self) {
+        if self.plan.version < ClusterVersion::FOURTH {
+            return;
+        }
+        let Catalog { jobs, log, .. } = self;
+        for JobSlot { job, output, .. } in jobs.slots_mut() {
+            if job.is_established() && !job.open_sinks().contains(OUTPUT_SINK) {
+                output.topics.clear();
+            }
+        }
+        let is_free = |(name, topic): &(&String, &Topic)| {
+            let Some(id) = topic.owner() else { return false };
+            let is_dropped = |slot: &JobSlot| slot.job.is_established() && !slot.output.topics.contains(*name);
+            (jobs.check(id).is_err() || is_dropped(&jobs[id])) && log.is_unused(topic) && !log.feeds_other_job(name, id)
+        };
+        for name in Vec::from_iter(log.layout.topics.iter().filter(is_free).map(|(name, _)| name.clone())) {
+            let topic = log.layout.topics.get_mut(&name).expect("it was just found");
+            (topic.is_output, topic.writer) = (false, JobId::FIRST);
+            topic.ids().for_each(|id| log.partitions[id.0 as usize].is_output = false);
+            log.layout_changed();
+        }
+    }
+}
+
+impl Topic {
+    /// The job whose output it is, even if that is gone.
+    fn owner(&self) -> Option<JobId> {
+        self.is_output.then_some(self.writer)
+    }
+}
+
+impl Log {
+    /// Whether `topic` has never had a record.
+    pub(super) fn is_unused(&self, topic: &Topic) -> bool {
+        topic.ids().all(|id| self.partitions[id.0 as usize].end_of_records() == 0)
+    }
+
+    /// Whether producers may write to the topic called `name`, now or once it is made.
+    pub(super) fn takes_producers(&self, name: &str) -> bool {
+        self.layout.topics.get(name).is_none_or(|topic| !topic.is_output)
     }
 }
 
@@ -113,8 +169,13 @@ impl JobQuery for CanOutput {
     fn answer_for(&self, job_id: JobId, catalog: &Catalog) -> Self::Reply {
         let Catalog { log, plan, .. } = catalog;
         let mut new = self.0.keys().filter(|name| !log.layout.topics.contains_key(*name));
-        match new.find(|name| plan.version < ClusterVersion::THIRD && log.may_have_used(name)) {
-            Some(name) => Err(OutputRefusal::Topic(name.clone(), TopicRefusal::Exists)),
+        if let Some(name) = new.find(|name| plan.version < ClusterVersion::THIRD && log.may_have_used(name)) {
+            return Err(OutputRefusal::Topic(name.clone(), TopicRefusal::Exists));
+        }
+        // `FenceOutput` does not ask this: a reader that comes after the program was admitted must not stop it.
+        let is_input = |name: &&String| log.takes_producers(name) && log.feeds_other_job(name, job_id);
+        match self.0.keys().find(is_input) {
+            Some(name) => Err(OutputRefusal::Taken(name.clone())),
             None => self.check(job_id, catalog),
         }
     }
@@ -124,8 +185,7 @@ impl CanOutput {
     fn check(&self, job_id: JobId, catalog: &Catalog) -> Result<(), OutputRefusal> {
         let log = &catalog.log;
         let is_taken = |name: &&String| {
-            let takes_producers = log.layout.topics.get(*name).is_none_or(|topic| !topic.is_output);
-            let starves_first = job_id != JobId::FIRST && takes_producers && log.layout.rules.is_input(name);
+            let starves_first = job_id != JobId::FIRST && log.takes_producers(name) && log.layout.rules.is_input(name);
             starves_first || catalog.writer_of(name).is_some_and(|writer| writer != job_id)
         };
         if let Some(taken) = self.0.keys().find(is_taken) {
@@ -133,15 +193,12 @@ impl CanOutput {
         }
         self.0.iter().try_for_each(|(name, &partitions)| match log.layout.topics.get(name) {
             None => log.check_new_topic(name, partitions).map_err(|it| OutputRefusal::Topic(name.clone(), it)),
-            Some(topic) => {
-                let is_unused = topic.ids().all(|id| log.partitions[id.0 as usize].end_of_records() == 0);
-                match topic.is_output {
-                    _ if is_unused => Ok(()),
-                    true if topic.writer == job_id => Ok(()),
-                    true => Err(OutputRefusal::Inherited(name.clone())),
-                    false => Err(OutputRefusal::Foreign(name.clone())),
-                }
-            }
+            Some(topic) => match topic.owner() {
+                _ if log.is_unused(topic) => Ok(()),
+                Some(owner) if owner == job_id => Ok(()),
+                Some(_) => Err(OutputRefusal::Inherited(name.clone())),
+                None => Err(OutputRefusal::Foreign(name.clone())),
+            },
         })
     }
 }

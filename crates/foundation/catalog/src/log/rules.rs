@@ -2,13 +2,14 @@
 //!
 //! Three things that Kafka's protocol allows can make a job's results wrong with no sign of it: see [`Hazard`]. The log
 //! refuses each, unless every job that reads the topic has said that it copes. But no added job makes a topic refuse a
-//! producer that it has taken so far: the job is refused instead.
+//! producer that it has taken so far: the job is refused instead. Nor may one make a topic refuse what the first job has
+//! just been told to take: that upgrade is refused.
 
 use std::collections::{BTreeMap, BTreeSet};
 
 use serde::{Deserialize, Serialize};
 
-use super::{Log, PartitionId, TopicConfig};
+use super::{Log, TopicConfig};
 use crate::job::{JobRelease, ReleaseId};
 use crate::jobs::JobId;
 use crate::{Catalog, Command, Context, JobCommand, Query};
@@ -66,7 +67,7 @@ pub enum Ruling {
     Undecided,
 }
 
-/// Why an added job cannot read a topic.
+/// Why a job cannot read a topic beside the others.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
 #[allow(missing_docs)]
 pub enum InputRefusal {
@@ -79,6 +80,12 @@ pub enum InputRefusal {
     FutureTimestamps(String),
     #[error("the job would have the topic `{0}` kept for ever, which is for the first job or an administrator to say")]
     Lasting(String),
+    #[error(
+        "the topic `{topic}` would go on refusing what this program tolerates, since the job `{job}` reads it too. \
+         First upgrade that job so that it copes with {}, or remove it",
+        if *hazard == Hazard::Repeats { "repeated records" } else { "timestamps far in the future" }
+    )]
+    Guarded { topic: String, job: String, hazard: Hazard },
 }
 
 impl Rules {
@@ -176,14 +183,12 @@ impl Log {
         }
     }
 
-    /// Has the topics follow what an added job needs, unless one would then refuse a producer that it takes now.
-    pub(crate) fn admit_reader(&mut self, job_id: JobId, inputs: &DeclareInputs) -> Result<(), InputRefusal> {
+    /// Fails if a topic would refuse a producer that it takes now, once it follows what an added job needs.
+    fn check_added_reader(&self, inputs: &DeclareInputs) -> Result<(), InputRefusal> {
         let rules = &self.layout.rules;
         for (name, tolerated) in &inputs.topics {
-            let topic = self.layout.topics.get(name);
-            let has_records = |id: PartitionId| self.partitions[id.0 as usize].end_of_records() > 0;
-            let is_in_use = self.feeds_job(name) || topic.is_some_and(|topic| topic.ids().any(has_records));
-            let has_producers = is_in_use && topic.is_none_or(|topic| !topic.is_output);
+            let is_in_use = self.feeds_job(name) || self.layout.topics.get(name).is_some_and(|it| !self.is_unused(it));
+            let has_producers = is_in_use && self.takes_producers(name);
             let tightens =
                 |hazard| has_producers && !tolerated.contains(&hazard) && rules.on(name, hazard) != Ruling::Refused;
             let is_lasting = rules.by_topic.get(name).is_some_and(|it| it.is_lasting);
@@ -195,9 +200,13 @@ impl Log {
                 return Err(InputRefusal::Lasting(name.clone()));
             }
         }
-        let guarded = inputs.keeping_guards_of(job_id, rules);
-        self.change_rules(|rules| rules.replace_inputs(job_id, guarded.topics));
         Ok(())
+    }
+
+    /// Has the topics follow what an added job's next program needs.
+    pub(crate) fn add_reader(&mut self, job_id: JobId, inputs: &DeclareInputs) {
+        let guarded = inputs.keeping_guards_of(job_id, &self.layout.rules);
+        self.change_rules(|rules| rules.replace_inputs(job_id, guarded.topics));
     }
 
     pub(super) fn count_refusals(&mut self, topic: String, hazard: Hazard, count: u64) {
@@ -222,6 +231,27 @@ impl Log {
         if self.layout.rules != before {
             self.layout_changed();
         }
+    }
+}
+
+impl Catalog {
+    /// Fails if a program with these `inputs` would have a producer refused for an added job's sake.
+    pub(crate) fn check_inputs(&self, job_id: JobId, inputs: &DeclareInputs) -> Result<(), InputRefusal> {
+        if job_id != JobId::FIRST {
+            return self.log.check_added_reader(inputs);
+        }
+        for (name, tolerated) in inputs.topics.iter().filter(|(name, _)| self.log.takes_producers(name)) {
+            let Some(rules) = self.log.layout.rules.by_topic.get(name) else { continue };
+            let is_new = |hazard: &&Hazard| rules.job_tolerates.as_ref().is_none_or(|old| !old.contains(hazard));
+            // No producer is refused for want of more partitions.
+            for &hazard in tolerated.iter().filter(is_new).filter(|&&hazard| hazard != Hazard::Reordering) {
+                let mut strict = rules.added_tolerate.iter().filter(|(_, tolerated)| !tolerated.contains(&hazard));
+                if let Some(job) = strict.find_map(|(id, _)| self.plan.jobs.get(id)) {
+                    return Err(InputRefusal::Guarded { topic: name.clone(), job: job.name.clone(), hazard });
+                }
+            }
+        }
+        Ok(())
     }
 }
 

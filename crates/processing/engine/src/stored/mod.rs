@@ -53,7 +53,7 @@ pub struct Fit {
     /// That checkpoint's epoch. A program of an earlier release does not say.
     #[serde(default)]
     pub epoch: Option<Epoch>,
-    /// For an added job: what it needs of the log's topics.
+    /// What it needs of the log's topics. A first job's program of an earlier release does not say.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub inputs: Option<DeclareInputs>,
 }
@@ -99,7 +99,7 @@ pub async fn check_fit(environment: &Environment, job: &Job, drops: &BTreeSet<St
         let unfit = || format!("Nothing was changed, since this program could not write to the sink `{name}`");
         systems::check_sink(&mut manifest, name, &**sink).await.with_context(unfit)?;
     }
-    let inputs = (!environment.meta.job().is_first()).then(|| outline.declaration(Default::default()));
+    let inputs = Some(outline.declaration(Default::default()));
     Ok(Fit { sinks: program.layout.sinks, added_topics, inputs, ..fit })
 }
 

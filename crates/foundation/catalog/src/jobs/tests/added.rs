@@ -14,7 +14,7 @@ use crate::sessions::ListSessions;
 use crate::settings::Found;
 
 /// Three machines, whose first job reads `readings` and tolerates repeats there.
-fn cluster() -> (Fixture, SessionId) {
+pub(super) fn cluster() -> (Fixture, SessionId) {
     let mut fixture = Fixture::new(3, 3);
     let machine = |number: usize| PlannedMachine {
         name: number.to_string(),
@@ -33,21 +33,33 @@ fn cluster() -> (Fixture, SessionId) {
     (fixture, operator)
 }
 
-fn reading(topic: &str, tolerated: &[Hazard]) -> DeclareInputs {
+/// The same at the newest version.
+pub(super) fn newest_cluster() -> (Fixture, SessionId) {
+    let (mut fixture, operator) = cluster();
+    fixture.catalog.plan.version = ClusterVersion::NEWEST;
+    (fixture, operator)
+}
+
+pub(super) fn reading(topic: &str, tolerated: &[Hazard]) -> DeclareInputs {
     DeclareInputs { topics: [(topic.into(), tolerated.iter().copied().collect())].into(), ..Default::default() }
 }
 
-fn add(fixture: &mut Fixture, name: &str, inputs: DeclareInputs) -> Result<JobId, crate::job::Refusal> {
+pub(super) fn add(fixture: &mut Fixture, name: &str, inputs: DeclareInputs) -> Result<JobId, crate::job::Refusal> {
     let operator = fixture.stores[0];
     let id =
         fixture.execute(operator, DraftJob { name: name.into(), settings: JobSettings::default() }).map_err(Added)?;
-    let program = Program { path: "/job".into(), digest: "0".into(), drops: [].into(), plan: None };
-    let (added_topics, inputs) = (inputs.topics.keys().cloned().collect(), Some(inputs));
-    let upgrade = Upgrade { program, fits: None, sinks: [].into(), added_topics, checked: None, course: None, inputs };
-    execute(fixture, operator, id, upgrade).map(|_| id)
+    upgrade(fixture, id, inputs).map(|()| id)
 }
 
-fn join(fixture: &mut Fixture, job: JobId, machine: &str) -> SessionId {
+pub(super) fn upgrade(fixture: &mut Fixture, id: JobId, inputs: DeclareInputs) -> Result<(), crate::job::Refusal> {
+    let program = Program { path: "/job".into(), digest: "0".into(), drops: [].into(), plan: None };
+    let fits = crate::job::LatestCheckpoint.answer_in(id, &fixture.catalog).map(|(_, generation)| generation);
+    let (added_topics, inputs) = (inputs.topics.keys().cloned().collect(), Some(inputs));
+    let upgrade = Upgrade { program, fits, sinks: [].into(), added_topics, checked: None, course: None, inputs };
+    execute(fixture, fixture.stores[0], id, upgrade).map(drop)
+}
+
+pub(super) fn join(fixture: &mut Fixture, job: JobId, machine: &str) -> SessionId {
     let node = crate::sessions::NodeId { machine: machine.into(), role: Role::Coordinator, index: 0, job };
     let registration = crate::changes::Registration {
         node,
@@ -62,7 +74,7 @@ fn join(fixture: &mut Fixture, job: JobId, machine: &str) -> SessionId {
 }
 
 /// Has the job decide an epoch with records for a topic, and leaves those uncommitted.
-fn decide_output(fixture: &mut Fixture, id: JobId) -> (SessionId, TransactionId) {
+pub(super) fn decide_output(fixture: &mut Fixture, id: JobId) -> (SessionId, TransactionId) {
     let session = join(fixture, id, "0");
     execute(fixture, session, id, ClaimJob(ReleaseId(1))).unwrap();
     let (generation, _) = execute(fixture, session, id, BeginGeneration).unwrap();
@@ -79,7 +91,7 @@ fn decide_output(fixture: &mut Fixture, id: JobId) -> (SessionId, TransactionId)
 }
 
 /// Does what the coordinator of a job that is winding down does.
-fn finish(fixture: &mut Fixture, id: JobId, (session, transaction): (SessionId, TransactionId)) {
+pub(super) fn finish(fixture: &mut Fixture, id: JobId, (session, transaction): (SessionId, TransactionId)) {
     let release = crate::job::CurrentRelease.answer_in(id, &fixture.catalog);
     execute(fixture, session, id, ClaimJob(release)).unwrap();
     let (generation, _) = execute(fixture, session, id, BeginGeneration).unwrap();
@@ -88,7 +100,7 @@ fn finish(fixture: &mut Fixture, id: JobId, (session, transaction): (SessionId, 
     submit(fixture, session, id, CloseSinks(generation));
 }
 
-fn ruling(fixture: &Fixture, topic: &str, hazard: Hazard) -> Ruling {
+pub(super) fn ruling(fixture: &Fixture, topic: &str, hazard: Hazard) -> Ruling {
     Survey.answer(&fixture.catalog).0.rules.on(topic, hazard)
 }
 

@@ -1,0 +1,110 @@
+//! Which job may write a topic, and whose rules it follows.
+
+use super::added::{add, decide_output, join, newest_cluster, reading, ruling, upgrade};
+use super::*;
+use crate::job::Refusal::Added;
+use crate::job::{CurrentRelease, OpenSinks};
+use crate::log::{
+    CanOutput, CommitOutput, CreateTopic, DeclareInputs, DeleteTopic, FenceOutput, Hazard, InputRefusal, OUTPUT_SINK,
+    OutputRefusal, Ruling, Survey,
+};
+
+fn sinks(topics: &[&str]) -> CanOutput {
+    CanOutput(topics.iter().map(|&topic| (topic.to_owned(), 1)).collect())
+}
+
+/// Begins a generation of a program that writes these `topics`.
+fn begin(fixture: &mut Fixture, id: JobId, topics: &[&str]) -> (SessionId, Generation) {
+    let former = fixture.catalog.sessions.up_in(id, Role::Coordinator).next().map(|session| session.id);
+    let session = former.unwrap_or_else(|| join(fixture, id, "0"));
+    let release = CurrentRelease.answer_in(id, &fixture.catalog);
+    execute(fixture, session, id, ClaimJob(release)).unwrap();
+    let (generation, _) = execute(fixture, session, id, BeginGeneration).unwrap();
+    if !topics.is_empty() {
+        execute(fixture, session, id, FenceOutput(generation, sinks(topics))).unwrap();
+    }
+    let open = topics.iter().map(|_| OUTPUT_SINK.to_owned()).collect();
+    execute(fixture, session, id, OpenSinks(generation, open)).unwrap();
+    (session, generation)
+}
+
+/// The same, up to its first checkpoint.
+pub(super) fn establish(fixture: &mut Fixture, id: JobId, topics: &[&str]) {
+    let (session, generation) = begin(fixture, id, topics);
+    let checkpoint = Checkpoint { epoch: fixture.catalog.next_epoch(id), manifest: fixture.write(session) };
+    execute(fixture, session, id, CompleteCheckpoint::new(generation, checkpoint)).unwrap();
+}
+
+fn outputs(fixture: &Fixture) -> Vec<String> {
+    let topics = Survey.answer(&fixture.catalog).0.topics;
+    topics.into_iter().filter(|(_, topic)| topic.is_output).map(|(name, _)| name).collect()
+}
+
+#[test]
+fn a_job_that_has_given_up_its_only_sink_has_no_claim_on_the_next_topic_of_that_name() {
+    let (mut fixture, operator) = newest_cluster();
+    establish(&mut fixture, JobId::FIRST, &[]);
+    let [old, new] = ["old", "new"].map(|name| add(&mut fixture, name, DeclareInputs::default()).unwrap());
+    let (session, transaction) = decide_output(&mut fixture, old);
+    execute(&mut fixture, session, old, CommitOutput(transaction.epoch, [transaction].into())).unwrap();
+    establish(&mut fixture, old, &[]);
+    assert_eq!(outputs(&fixture), ["alerts"], "it has a record");
+    fixture.execute(operator, DeleteTopic { first: PartitionId(1) }).unwrap();
+    establish(&mut fixture, new, &["alerts"]);
+
+    begin(&mut fixture, old, &[]);
+    assert_eq!(sinks(&["alerts"]).answer_in(new, &fixture.catalog), Ok(()));
+    assert_eq!(sinks(&["alerts"]).answer_in(old, &fixture.catalog), Err(OutputRefusal::Taken("alerts".into())));
+}
+
+#[test]
+fn a_topic_without_records_goes_back_to_producers_once_its_job_cannot_go_back_to_the_sink() {
+    let (mut fixture, operator) = newest_cluster();
+    let added = add(&mut fixture, "added", DeclareInputs::default()).unwrap();
+    for id in [JobId::FIRST, added] {
+        establish(&mut fixture, id, &["a", "b"]);
+        begin(&mut fixture, id, &["a"]);
+        fixture.catalog.release_unwritten_topics();
+        assert_eq!(outputs(&fixture), ["a", "b"]);
+        establish(&mut fixture, id, &["a"]);
+        assert_eq!(outputs(&fixture), ["a"]);
+        establish(&mut fixture, id, &[]);
+        assert!(outputs(&fixture).is_empty());
+    }
+
+    establish(&mut fixture, added, &["a", "b"]);
+    add(&mut fixture, "reader", reading("b", &[])).unwrap();
+    execute(&mut fixture, operator, added, RemoveJob { abandons_output: true }).unwrap();
+    assert_eq!(outputs(&fixture), ["b"], "another job waits for its next writer");
+    assert_eq!(sinks(&["b"]).answer(&fixture.catalog), Ok(()));
+}
+
+#[test]
+fn no_job_gets_a_sink_to_a_topic_that_another_reads_from_producers() {
+    let (mut fixture, operator) = newest_cluster();
+    add(&mut fixture, "orders", reading("orders", &[])).unwrap();
+    let report = add(&mut fixture, "report", DeclareInputs::default()).unwrap();
+    for _ in 0..2 {
+        for id in [JobId::FIRST, report] {
+            assert_eq!(sinks(&["orders"]).answer_in(id, &fixture.catalog), Err(OutputRefusal::Taken("orders".into())));
+        }
+        _ = fixture.execute(operator, CreateTopic { name: "orders".into(), partitions: 1, ..Default::default() });
+    }
+}
+
+#[test]
+fn the_first_job_is_not_upgraded_to_take_producers_that_an_added_job_would_keep_out() {
+    let (mut fixture, _) = newest_cluster();
+    let side = add(&mut fixture, "side", reading("events", &[])).unwrap();
+    let lenient = reading("events", &[Hazard::Repeats]);
+    let refusal =
+        Refusal::Input(InputRefusal::Guarded { topic: "events".into(), job: "side".into(), hazard: Hazard::Repeats });
+    assert_eq!(CanRead(lenient.clone()).answer(&fixture.catalog), Err(refusal.clone()));
+    assert_eq!(upgrade(&mut fixture, JobId::FIRST, lenient.clone()), Err(Added(refusal)));
+    upgrade(&mut fixture, JobId::FIRST, reading("events", &[Hazard::Reordering])).unwrap();
+
+    let (release, operator) = (CurrentRelease.answer_in(side, &fixture.catalog), fixture.stores[0]);
+    execute(&mut fixture, operator, side, DeclareInputs { release, ..lenient.clone() });
+    upgrade(&mut fixture, JobId::FIRST, lenient).unwrap();
+    assert_eq!(ruling(&fixture, "events", Hazard::Repeats), Ruling::Allowed);
+}
