@@ -9,6 +9,7 @@
 //! [keep a record](Reservation) of those. Where there is none, the time of day puts them in order.
 
 mod gaps;
+mod jumps;
 mod outside;
 mod reservations;
 
@@ -19,6 +20,7 @@ use weir_runtime::faults::planted;
 use weir_runtime::version::ClusterVersion;
 
 pub use self::gaps::{EpochGap, FormerGaps, Gaps, Growths, ListGaps, LogGap};
+pub use self::jumps::Jumps;
 pub use self::outside::{
     IsSystemAwaited, IsSystemHeard, ListSystems, ReportSystem, SYSTEM_TIMEOUT, Standing, System, Trace,
 };

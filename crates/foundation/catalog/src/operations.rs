@@ -396,6 +396,7 @@ queries! {
     log::ReadRosters = 253 since 3,
     log::CheckTopicChanges = 550 since 2,
     log::ListTrash = 802 since 3,
+    log::TrashedOffsets = 1200 since 4,
     log::PartitionSizes = 201,
     log::DueRewrites = 202,
     log::CountCompactions = 480 since 2,

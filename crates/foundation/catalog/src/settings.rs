@@ -117,6 +117,10 @@ pub struct ChangeSettings {
     /// nothing of that, since they go on while the bucket is away. It is new in cluster version 3.
     #[serde(default)]
     pub copied_object: Option<ExtentId>,
+    /// Whether they lead the job away from Weir's own log, which must then have [none of its input](Catalog::input_in_log).
+    /// It is new in cluster version 4.
+    #[serde(default)]
+    pub leaves_log: bool,
 }
 
 /// Why the settings were not changed.
@@ -138,14 +142,20 @@ impl Command for ChangeSettings {
     type Reply = Result<(), Refusal>;
 
     fn apply(self, catalog: &mut Catalog, _: &Context) -> Self::Reply {
-        let ChangeSettings { from, to, fits, copied, copied_object } = self;
+        let ChangeSettings { from, to, fits, copied, copied_object, leaves_log } = self;
         let [from, to] = [from, to].map(|settings| settings.at_version(catalog.plan.version));
         let (changes_job, ends_waiting) = (from.restart_job_for(&to), from.awaits_import && !to.awaits_import);
         let job = &catalog.jobs.first().job;
         let copied_object = copied_object.filter(|_| catalog.plan.version >= ClusterVersion::THIRD);
         let is_copy_behind = copied.zip(job.latest).is_some_and(|(copied, latest)| copied < latest.epoch)
             || copied_object.is_some_and(|copied| copied < job.newest_object());
-        if catalog.plan.settings != Some(from) || changes_job && !job.was_completed_by(fits) || is_copy_behind {
+        let drops_input =
+            leaves_log && catalog.plan.version >= ClusterVersion::FOURTH && catalog.input_in_log().is_some();
+        if catalog.plan.settings != Some(from)
+            || changes_job && !job.was_completed_by(fits)
+            || is_copy_behind
+            || drops_input
+        {
             reached("settings-were-checked-too-early");
             return Err(Refusal::Overtaken);
         }

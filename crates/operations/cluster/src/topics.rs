@@ -1,7 +1,6 @@
 //! The log's topics, those that were deleted, and how far behind each group of consumers is.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::ops::Range;
 
 use anyhow::{Result, ensure};
 use futures::future::try_join_all;
@@ -68,20 +67,17 @@ pub async fn list(site: &Site) -> Result<Listing> {
     let ask = |id: &String| query(site, CommittedOffsets { group: id.clone(), most_bytes: MOST_GROUP_BYTES });
     let offsets = try_join_all(ids.iter().map(ask)).await?;
     let (layout, bounds) = query(site, Survey).await?;
-    let (sizes, mut gaps) = (query(site, PartitionSizes).await?, BTreeMap::<_, Vec<_>>::new());
-    for gap in query(site, ListGaps).await?.offsets {
-        let id = layout.topics.get(&gap.topic).and_then(|topic| topic.partition(gap.partition));
-        gaps.entry(id).or_default().push(gap.first_offset..gap.next_offset);
-    }
+    let (sizes, gaps) = (query(site, PartitionSizes).await?, query(site, ListGaps).await?);
+    let numbered = layout.topics.iter().flat_map(|(name, topic)| topic.ids().zip(0..).map(move |it| (name, it)));
+    let mut by_name = gaps.jumps();
+    let jumps = BTreeMap::from_iter(
+        numbered.map(|(name, (id, number))| (id, by_name.remove(&(name.as_str(), number)).unwrap_or_default())),
+    );
     let records_from = |id: PartitionId, offset: i64| {
         let held = bounds[id.0 as usize];
-        let count = |it: &Range<i64>| (it.end.min(held.end) - it.start.max(held.earliest()).max(offset)).max(0);
-        count(&(0..held.end)) - gaps.get(&Some(id)).into_iter().flatten().map(count).sum::<i64>()
+        jumps[&id].records_within(held.earliest().max(offset)..held.end) as i64
     };
-    let record_end = |id: PartitionId| {
-        let before = |&end: &i64| Some(gaps.get(&Some(id))?.iter().find(|gap| gap.contains(&(end - 1)))?.start);
-        std::iter::successors(Some(bounds[id.0 as usize].end), before).last().unwrap_or(0)
-    };
+    let record_end = |id: PartitionId| jumps[&id].end_of_records(bounds[id.0 as usize].end);
 
     let topics = layout.topics.iter().map(|(name, topic)| {
         let ids = (0..).map_while(|number| topic.partition(number));

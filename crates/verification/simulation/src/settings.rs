@@ -6,7 +6,6 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use anyhow::Result;
-use weir_catalog::job::LatestCheckpoint;
 use weir_catalog::log::Survey;
 use weir_catalog::settings::{ReadSettings, Settings};
 use weir_engine::connections::Kafka;
@@ -63,9 +62,9 @@ impl Administrator {
             let connections = weir_engine::Settings::from_catalog(settings).1;
             let environment = Environment { connections, ..self.cluster.environments()(&host, meta.clone()) };
             let fits = stored::check_systems(&environment, &Job::new(weir_billing::billing), systems).await?;
-            // A job that has read nothing may be led to any log, and the story's clients would not follow it there.
-            let has_read = async || meta.query(LatestCheckpoint).await.is_some_and(|(latest, _)| latest.epoch.0 > 0);
-            anyhow::ensure!(!systems.sources || has_read().await, "the administrator thinks better of it");
+            // A job may leave a log that has never had a record, and the story's clients would not follow it.
+            let has_records = async || meta.query(Survey).await.1.iter().any(|bounds| bounds.end > 0);
+            anyhow::ensure!(!systems.sources || has_records().await, "the administrator thinks better of it");
             Ok(fits)
         };
         let outcome = stored::change_settings(&meta, edit, check).await.map(drop);

@@ -116,12 +116,28 @@ fn a_change_that_was_made_from_older_settings_or_checked_too_early_does_nothing(
 
         let to = Settings { interval: SECOND * 3, ..old.clone() };
         assert_eq!(
-            meta.execute(ChangeSettings { from: old, to, fits: None, copied: None, copied_object: None }).await,
+            meta.execute(ChangeSettings {
+                from: old,
+                to,
+                fits: None,
+                copied: None,
+                copied_object: None,
+                leaves_log: false
+            })
+            .await,
             Err(Overtaken)
         );
         let to = Settings { job: "checked when there was no checkpoint".into(), ..new.clone() };
         assert_eq!(
-            meta.execute(ChangeSettings { from: new.clone(), to, fits: None, copied: None, copied_object: None }).await,
+            meta.execute(ChangeSettings {
+                from: new.clone(),
+                to,
+                fits: None,
+                copied: None,
+                copied_object: None,
+                leaves_log: false
+            })
+            .await,
             Err(Overtaken)
         );
         assert_eq!(trial.cluster.query(ReadSettings).await, Some(new));

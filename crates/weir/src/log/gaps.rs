@@ -58,9 +58,7 @@ pub(super) fn how_to_skip(topic: &str) -> String {
 pub(super) async fn jumps(catalog: Option<&Meta>, topic: &str, partition: u32) -> Vec<Range<i64>> {
     let Some(catalog) = catalog else { return Vec::new() };
     let gaps = catalog.query(ListGaps).await;
-    let all = gaps.offsets.into_iter().chain(gaps.undeleted);
-    let own = all.filter(|jump| jump.topic == topic && jump.partition == partition as i32);
-    own.map(|jump| jump.first_offset..jump.next_offset).collect()
+    gaps.jumps().remove(&(topic, partition as i32)).unwrap_or_default().0
 }
 
 /// Where a search that ended with this `outcome` has found one.

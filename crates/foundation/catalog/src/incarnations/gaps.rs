@@ -6,10 +6,9 @@ use std::ops::{Range, RangeInclusive};
 use serde::{Deserialize, Serialize};
 use weir_runtime::version::ClusterVersion;
 
-use super::{Loss, first_offset};
+use super::jumps::Jump;
 use crate::job::Epoch;
 use crate::jobs::JobId;
-use crate::log::PartitionId;
 use crate::{Catalog, JobQuery};
 
 impl Catalog {
@@ -18,7 +17,7 @@ impl Catalog {
         if job_id == JobId::FIRST {
             return first;
         }
-        let (first_epoch, mut offsets) = (slot.added.first_epoch, first.offsets);
+        let (first_epoch, Gaps { mut offsets, undeleted, .. }) = (slot.added.first_epoch, first);
         let start = (first_epoch > Epoch(1)).then_some(EpochGap { after: Epoch(0), next: first_epoch });
         if start.is_some() && offsets.iter().all(|gap| gap.epoch != first_epoch) {
             offsets.push(LogGap { epoch: first_epoch, ..LogGap::default() });
@@ -26,44 +25,28 @@ impl Catalog {
         let losses = slot.added.kept_at_losses.iter().map(|(&next, &after)| EpochGap { after, next });
         // Topics are dated by the first job's epochs alone.
         let skipped = slot.job.lost_records.skipped.clone();
-        Gaps { epochs: start.into_iter().chain(losses).collect(), offsets, skipped, ..Gaps::default() }
+        Gaps { epochs: start.into_iter().chain(losses).collect(), offsets, skipped, undeleted, ..Gaps::default() }
     }
 
     pub(super) fn gaps(&self) -> Gaps {
-        let (losses, mut offsets) = (&self.incarnations.losses, Vec::new());
-        for (index, Loss { epochs, ends }) in losses.iter().enumerate() {
-            let existed = losses.get(index + 1).map_or(usize::MAX, |later| later.ends.len());
-            let partitions = self.log.partition_names().filter(|(id, ..)| (id.0 as usize) < existed);
-            offsets.extend(partitions.map(|(id, topic, partition)| LogGap {
-                topic: topic.to_owned(),
-                partition,
-                first_offset: ends.get(id.0 as usize).copied().unwrap_or(0),
-                next_offset: first_offset(epochs.next),
-                epoch: epochs.next,
-            }));
-            // Readers look here for the epoch, also where the input is in Apache Kafka.
-            if offsets.last().is_none_or(|gap| gap.epoch != epochs.next) {
-                offsets.push(LogGap { epoch: epochs.next, ..LogGap::default() });
+        let mut by_loss = BTreeMap::<Option<Epoch>, Vec<LogGap>>::new();
+        for (id, topic, partition) in self.log.partition_names() {
+            for Jump { offsets: Range { start: first_offset, end: next_offset }, loss } in self.jumps(id) {
+                let (topic, epoch) = (topic.to_owned(), loss.unwrap_or_default());
+                by_loss.entry(loss).or_default().push(LogGap { topic, partition, first_offset, next_offset, epoch });
             }
         }
+        let (losses, undeleted) = (&self.incarnations.losses, by_loss.remove(&None).unwrap_or_default());
+        let offsets = Vec::from_iter(losses.iter().map(|loss| loss.epochs.next).flat_map(|epoch| {
+            // Readers look here for the epoch, also where the input is in Apache Kafka.
+            by_loss.remove(&Some(epoch)).unwrap_or_else(|| vec![LogGap { epoch, ..LogGap::default() }])
+        }));
         let topics = offsets.chunk_by(|one, other| one.topic == other.topic).map(|rows| &rows[0].topic);
         let made_after = topics.filter_map(|topic| Some((topic.clone(), self.log.made_after(topic)?))).collect();
         let epochs = losses.iter().map(|loss| loss.epochs).collect();
         let (former, growths) = (self.incarnations.former_gaps.clone(), self.incarnations.growths.clone());
         let skipped = self.jobs.first().job.lost_records.skipped.clone();
-        Gaps { epochs, offsets, made_after, former, growths, skipped, undeleted: self.log.passed_over() }
-    }
-
-    /// How many of these `offsets` of a partition no loss has passed over.
-    pub(crate) fn records_within(&self, partition: PartitionId, offsets: Range<i64>) -> u64 {
-        let within = |first: i64, next: i64| (next.min(offsets.end) - first.max(offsets.start)).max(0);
-        let (mut count, mut jumped_to) = (within(0, i64::MAX), 0);
-        for Loss { epochs, ends } in &self.incarnations.losses {
-            let first = ends.get(partition.0 as usize).copied().unwrap_or(jumped_to);
-            jumped_to = first_offset(epochs.next);
-            count -= within(first, jumped_to);
-        }
-        count.max(0) as u64
+        Gaps { epochs, offsets, made_after, former, growths, skipped, undeleted }
     }
 
     /// Notes that a topic has just got the partitions from `first` on. Before any loss, no epoch has rows to gain.

@@ -130,8 +130,14 @@ fn the_job_goes_on_waiting_until_the_session_of_every_import_has_ended() {
     let [operator, first, second] = [0, 1, 2].map(|machine| fixture.register(machine, machine, Role::Tool, 0));
     let waiting = Settings { awaits_import: true, ..Settings::default() };
     fixture.catalog.plan.settings = Some(waiting.clone());
-    let stop_waiting =
-        ChangeSettings { from: waiting, to: Settings::default(), fits: None, copied: None, copied_object: None };
+    let stop_waiting = ChangeSettings {
+        from: waiting,
+        to: Settings::default(),
+        fits: None,
+        copied: None,
+        copied_object: None,
+        leaves_log: false,
+    };
     assert_eq!([first, second].map(|importer| fixture.execute(importer, BeginImport(None))), [Ok(()), Ok(())]);
     for importer in [second, first] {
         fixture.change(Change::MarkDown(importer));
@@ -149,7 +155,14 @@ fn the_job_is_not_led_to_another_bucket_while_an_import_writes_or_has_staged_a_p
     fixture.catalog.plan.settings = Some(waiting.clone());
     let to = Settings { job: "another bucket".into(), ..waiting.clone() };
     let (change, plan) = (
-        ChangeSettings { from: waiting, to, fits: None, copied: Some(Epoch(0)), copied_object: None },
+        ChangeSettings {
+            from: waiting,
+            to,
+            fits: None,
+            copied: Some(Epoch(0)),
+            copied_object: None,
+            leaves_log: false,
+        },
         ImportPlan { parts: 2, input: 0 },
     );
     fixture.execute(importer, BeginImport(Some(plan))).unwrap();

@@ -6,18 +6,34 @@
 use serde::{Deserialize, Serialize};
 use weir_runtime::version::ClusterVersion;
 
-use super::{JOB_HOLD, Layout, Log, Rules, Topic};
+use super::{JOB_HOLD, Layout, Log, PartitionId, Rules, Topic};
 use crate::Catalog;
 use crate::job::Epoch;
 use crate::ledger::{Bounds, EpochDescription};
 
+/// The epochs that have read a topic before that many deletions are refused, as if they had read a namesake.
+const MOST_LIVES: usize = 16;
+
 /// A topic's life, in epochs. Cluster version 1 notes none of it.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub(super) struct Epochs {
-    /// The newest one when it was made.
-    made_after: Option<Epoch>,
+    /// The newest one when it was made, or last brought back.
+    pub made_after: Option<Epoch>,
     /// The first and the last that have read it.
     read_in: Option<Bounds<Epoch>>,
+    /// The same for each time before it was deleted and brought back. It is new in cluster version 4.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    read_before: Vec<Bounds<Epoch>>,
+}
+
+impl Epochs {
+    /// For a topic that comes back. The epochs in between may have read another of its name.
+    pub fn end_life(&mut self) {
+        // One that came back at cluster version 3 may have such epochs among those that it has noted.
+        let earliest = self.made_after.map_or(Epoch(0), Epoch::next);
+        self.read_before.extend(self.read_in.take().map(|it| Bounds { first: it.first.max(earliest), ..it }));
+        self.read_before.drain(..self.read_before.len().saturating_sub(MOST_LIVES));
+    }
 }
 
 /// What a reader of one epoch is to see of a topic.
@@ -37,9 +53,11 @@ impl Layout {
     /// That of the topic `name` at `epoch`, which `is_listed` if it has offsets under that name.
     pub fn coverage(&self, name: &str, epoch: Epoch, is_listed: bool, is_newest: bool) -> Option<Coverage> {
         let topic = self.topics.get(name)?;
-        let (Epochs { made_after, read_in }, may_be_input) = (topic.epochs, self.rules.may_be_input(name));
-        let is_read_later = self.rules.is_input(name) || read_in.is_some_and(|it| epoch < it.last);
-        // Ids are given out in order, so an earlier topic of its name has left a hole before its own.
+        let Epochs { made_after, read_in, ref read_before } = topic.epochs;
+        let may_be_input = self.rules.may_be_input(name);
+        let is_read_later = self.rules.is_input(name) || read_before.iter().chain(&read_in).any(|it| epoch < it.last);
+        // For a topic without a date, which has never been brought back. Ids are given out in order, so an earlier topic of
+        // its name has left a hole before its own.
         let follows_a_deletion = || {
             let ids = self.topics.values().flat_map(|it| it.ids());
             ids.filter(|id| *id < topic.first()).count() < topic.first().0 as usize
@@ -47,9 +65,13 @@ impl Layout {
         let unread = if is_read_later { Coverage::Nothing } else { Coverage::Everything };
         Some(if !is_listed {
             unread
+        } else if read_before.iter().any(|it| (it.first..=it.last).contains(&epoch)) {
+            Coverage::Listed
+        } else if !is_newest && made_after.is_some_and(|it| epoch <= it) && self.deleted_partitions > 0 {
+            Coverage::Namesake
         } else if read_in.is_some_and(|it| it.first <= epoch && (epoch <= it.last || may_be_input)) {
             Coverage::Listed
-        } else if !is_newest && made_after.is_none_or(|made_after| epoch <= made_after) && follows_a_deletion() {
+        } else if !is_newest && made_after.is_none() && follows_a_deletion() {
             Coverage::Namesake
         } else if made_after.is_some() && read_in.is_none() && self.rules.knows_inputs() {
             // Each epoch that has read it would have been noted.
@@ -76,6 +98,17 @@ impl Log {
 }
 
 impl Catalog {
+    /// A topic with records that the first job reads. Until the job has said which those are, it may read any.
+    pub fn input_in_log(&self) -> Option<&str> {
+        let Log { layout, partitions, .. } = &self.log;
+        let has_records = |id: PartitionId| {
+            let bounds = partitions[id.0 as usize].bounds;
+            self.records_within(id, bounds.earliest()..bounds.end) > 0
+        };
+        let mut inputs = layout.topics.iter().filter(|(name, _)| layout.rules.may_be_input(name));
+        inputs.find(|(_, topic)| topic.ids().any(has_records)).map(|(name, _)| name.as_str())
+    }
+
     /// Notes that a topic has just been made.
     pub(super) fn date_topic(&mut self, name: &str) {
         let epoch = Some(self.jobs.first().ledger.head()).filter(|_| self.plan.version >= ClusterVersion::SECOND);

@@ -118,6 +118,12 @@ impl Topic {
         u32::try_from(number).ok().filter(|&number| number < self.partitions).map(|number| self.id(number))
     }
 
+    /// The number of `partition`, if that is one of its own.
+    pub(super) fn number_of(&self, partition: PartitionId) -> Option<i32> {
+        let numbers = self.runs.iter().filter_map(|&(start, first)| Some(start + partition.0.checked_sub(first.0)?));
+        numbers.map(|number| number as i32).find(|&number| self.partition(number) == Some(partition))
+    }
+
     /// Those of its partitions, in order.
     pub fn ids(&self) -> impl Iterator<Item = PartitionId> {
         (0..self.partitions).map(|number| self.id(number))
@@ -201,12 +207,7 @@ impl Layout {
 
     /// The topic of `partition`, and its number there.
     pub fn name_of(&self, partition: PartitionId) -> Option<(&str, i32)> {
-        let number = |topic: &Topic| {
-            let mut numbers =
-                topic.runs.iter().filter_map(|&(start, first)| Some(start + partition.0.checked_sub(first.0)?));
-            numbers.find(|&number| topic.partition(number as i32) == Some(partition))
-        };
-        self.topics.iter().find_map(|(name, topic)| Some((name.as_str(), number(topic)? as i32)))
+        self.topics.iter().find_map(|(name, topic)| Some((name.as_str(), topic.number_of(partition)?)))
     }
 
     /// How many brokers share the partitions when all are up. At least one.

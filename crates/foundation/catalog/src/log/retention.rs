@@ -262,11 +262,15 @@ impl Log {
     }
 
     fn trim_to(&mut self, extents: &mut Extents, mark: &Mark) {
-        for id in
-            Vec::from_iter(self.partitions_with_own_retention(false).chain(self.trashed_with_own_retention(false)))
-        {
+        for id in Vec::from_iter(self.under_retention().map(|(_, id)| id)) {
             self.partitions[id.0 as usize].trim(extents, mark.end_of(id));
         }
+    }
+
+    /// The partitions that the cluster's retention cuts, with their topics' names. Those of deleted topics are among them.
+    fn under_retention(&self) -> impl Iterator<Item = (&str, PartitionId)> {
+        let topics = self.kept_topics().filter(|(_, topic)| topic.config.age_ms().is_none());
+        topics.flat_map(|(name, topic)| topic.ids().map(move |id| (name, id)))
     }
 
     /// Those that wait for nothing but a copy.
@@ -322,17 +326,13 @@ impl Log {
         with_own_retention(self.layout.topics.values(), has_own)
     }
 
-    fn trashed_with_own_retention(&self, has_own: bool) -> impl Iterator<Item = PartitionId> {
-        with_own_retention(self.trash.topics(), has_own)
-    }
-
     /// Whether a hold is behind `mark`, or a topic that keeps its records for longer has yet to copy them.
     fn is_held(&self, mark: &Mark, held: &HeldOffsets) -> bool {
         let is_uncopied = |id: PartitionId| self.partitions[id.0 as usize].start_of_shared() < mark.end_of(id);
         // One in the trash refers to its flushes, but not to what was recoded.
         let needs_recoded = |&id: &PartitionId| self.partitions[id.0 as usize].has_recoded_records();
         self.is_unread(mark, held)
-            || self.trashed_with_own_retention(true).filter(needs_recoded).any(is_uncopied)
+            || with_own_retention(self.trash.topics(), true).filter(needs_recoded).any(is_uncopied)
             || (self.partitions_with_own_retention(true).any(is_uncopied) && !planted("log-frees-before-copying"))
     }
 
@@ -346,8 +346,7 @@ impl Log {
     pub(crate) fn beyond(&self, retention: Retention) -> impl Iterator<Item = (&str, PartitionId, Range<i64>)> {
         let (origin, marks) = (Mark::default(), &self.history.marks);
         let passed = std::iter::once(&origin).chain(marks).take_while(|it| self.is_beyond(retention, it)).count();
-        let shares = self.partition_names().filter(|(_, name, _)| self.layout.topics[*name].config.age_ms().is_none());
-        shares.filter_map(move |(id, name, _)| {
+        self.under_retention().filter_map(move |(name, id)| {
             let bounds = self.partitions[id.0 as usize].bounds;
             let end = marks.get(passed.checked_sub(1)?).map_or(bounds.end, |mark| mark.end_of(id));
             Some((name, id, bounds.earliest()..end))

@@ -6,14 +6,15 @@
 //! Nobody recodes or copies them meanwhile. So the topic refers to the newest flushes itself, and recoding goes on without it.
 
 use std::collections::BTreeMap;
+use std::ops::Range;
 
 use serde::{Deserialize, Serialize};
 use weir_runtime::faults::{planted, reached};
+use weir_runtime::version::ClusterVersion;
 
 use super::groups::SavedOffsets;
-use super::{Log, PartitionId, Topic};
+use super::{Committed, GroupTooLarge, Log, PartitionId, Topic};
 use crate::extents::{ExtentId, Extents};
-use crate::incarnations::LogGap;
 use crate::{Catalog, Command, Context, Query};
 
 const KEPT_MS: u64 = 86_400_000;
@@ -53,19 +54,16 @@ impl Trash {
 }
 
 impl Log {
-    /// The offsets that topics have passed over as they came back.
-    pub(crate) fn passed_over(&self) -> Vec<LogGap> {
-        let of_partition = |(id, topic, partition): (PartitionId, &str, i32)| {
-            let gap = |&(first_offset, next_offset)| LogGap {
-                topic: topic.into(),
-                partition,
-                first_offset,
-                next_offset,
-                ..LogGap::default()
-            };
-            Vec::from_iter(self.partitions[id.0 as usize].passed_over.iter().map(gap))
-        };
-        self.partition_names().take_while(|_| self.trash.undeleted_partitions > 0).flat_map(of_partition).collect()
+    /// The offsets that a partition has passed over as its topic came back. Ask [`Catalog::jumps`], which has the others too.
+    pub(crate) fn passed_over(&self, partition: PartitionId) -> impl Iterator<Item = Range<i64>> {
+        let jumps = self.partitions.get(partition.0 as usize).into_iter().flat_map(|it| &it.passed_over);
+        jumps.map(|&(first, next)| first..next)
+    }
+
+    /// Every topic that has records, with its name: those of the layout, and then those in the trash.
+    pub(super) fn kept_topics(&self) -> impl Iterator<Item = (&str, &Topic)> {
+        let trashed = self.trash.topics.values().map(|trashed| (&trashed.name, &trashed.topic));
+        self.layout.topics.iter().chain(trashed).map(|(name, topic)| (name.as_str(), topic))
     }
 
     /// Whether a broker may give the partition new bytes. A deleted topic keeps only the extents that it had then.
@@ -74,13 +72,19 @@ impl Log {
     }
 
     /// Keeps all that the topic `name` has, which is about to leave the layout.
-    pub(super) fn put_in_trash(&mut self, extents: &mut Extents, name: &str, context: &Context) {
+    pub(super) fn put_in_trash(
+        &mut self,
+        extents: &mut Extents,
+        name: &str,
+        context: &Context,
+        version: ClusterVersion,
+    ) {
         let topic = self.layout.topics[name].clone();
         let has_flushes = topic.ids().any(|id| !self.partitions[id.0 as usize].entries.is_empty());
         let is_pinning = has_flushes && !planted("deleted-topic-keeps-no-flushes");
         let flushes = if is_pinning { Vec::from_iter(self.history.unrecoded()) } else { Vec::new() };
         flushes.iter().for_each(|&extent| extents.retain(extent));
-        let (offsets, Context { index, now_ms: deleted_at_ms, .. }) = (self.groups.save(&topic), *context);
+        let (offsets, Context { index, now_ms: deleted_at_ms, .. }) = (self.groups.save(&topic, version), *context);
         let (name, clock_ms) = (name.to_owned(), self.clock_ms);
         let trashed = Trashed { name, topic, index, clock_ms, deleted_at_ms, flushes, offsets };
         self.trash.topics.insert(trashed.topic.first(), trashed);
@@ -134,14 +138,14 @@ impl Command for UndeleteTopic {
     type Reply = Result<(), TrashRefusal>;
 
     fn apply(self, catalog: &mut Catalog, context: &Context) -> Self::Reply {
-        let Catalog { log, extents, .. } = catalog;
+        let Catalog { log, extents, plan, .. } = catalog;
         let Trashed { name, topic, .. } = log.trash.topics.get(&self.0).ok_or(TrashRefusal::Unknown)?;
         if log.layout.topics.contains_key(name) {
             return Err(TrashRefusal::NameIsTaken(name.clone()));
         } else if (topic.config.compacts() || topic.is_output) && log.feeds_job(name) {
             return Err(TrashRefusal::JobReadsName);
         }
-        let Trashed { name, topic, flushes, offsets, .. } =
+        let Trashed { name, mut topic, flushes, offsets, .. } =
             log.trash.topics.remove(&self.0).expect("it was just found");
         // Consumers may have positions in a later topic of its name, and would skip the records that got those offsets.
         let is_followed = log.deleted_topics.is_followed(&name, &topic) && !planted("undeleted-topic-reuses-offsets");
@@ -153,6 +157,11 @@ impl Command for UndeleteTopic {
                 partition.passed_over.retain(|(_, end)| *end > partition.bounds.start);
                 partition.passed_over.push((std::mem::replace(&mut partition.bounds.end, next), next));
             }
+        }
+        if plan.version >= ClusterVersion::FOURTH {
+            // A job may have asked for its name to be kept for ever meanwhile, and does so only once.
+            log.layout.rules.add_defaults(&name, &mut topic.config);
+            topic.epochs.end_life();
         }
         log.deleted_topics.remove(&name, &topic);
         log.history.take_back(extents, flushes, context.index);
@@ -219,5 +228,38 @@ impl Query for ListTrash {
             kept_for_ms: KEPT_MS.saturating_sub(log.clock_ms - clock_ms),
         };
         all.into_iter().map(describe).collect()
+    }
+}
+
+/// Asks for the offsets that a group will have again if deleted topics are brought back, by their names and partitions.
+///
+/// A name that a topic has now is left out. Of several topics with one name, the lowest offset counts. A consumer that starts
+/// there skips nothing, whichever of them comes back, and neither does it in a new one.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct TrashedOffsets {
+    /// The group's id.
+    pub group: String,
+    /// The most that they may [take](Committed::bytes) together.
+    pub most_bytes: usize,
+}
+
+impl Query for TrashedOffsets {
+    type Reply = Result<BTreeMap<String, BTreeMap<i32, Committed>>, GroupTooLarge>;
+
+    fn answer(&self, Catalog { log, .. }: &Catalog) -> Self::Reply {
+        let mut lowest = BTreeMap::<&String, BTreeMap<i32, &Committed>>::new();
+        for Trashed { name, topic, offsets, .. } in log.trash.topics.values() {
+            let saved = log.groups.saved_for(&self.group, offsets).filter(|_| !log.layout.topics.contains_key(name));
+            for (number, committed) in saved.filter_map(|(id, committed)| Some((topic.number_of(id)?, committed))) {
+                let known = lowest.entry(name).or_default().entry(number).or_insert(committed);
+                *known = std::cmp::min_by_key(*known, committed, |it| it.offset);
+            }
+        }
+        let bytes = lowest.values().flat_map(BTreeMap::values).map(|committed| committed.bytes()).sum();
+        if bytes > self.most_bytes {
+            return Err(GroupTooLarge { bytes });
+        }
+        let own = |offsets: BTreeMap<i32, &Committed>| offsets.into_iter().map(|(at, it)| (at, it.clone())).collect();
+        Ok(lowest.into_iter().map(|(name, offsets)| (name.clone(), own(offsets))).collect())
     }
 }

@@ -135,6 +135,7 @@ impl<'a> Run<'a> {
                 fits: None,
                 copied: None,
                 copied_object: None,
+                leaves_log: false,
             })
             .await?;
         let mut totals = Totals::default();

@@ -1,6 +1,7 @@
 //! Asking for an upgrade, new settings or a savepoint. Each is one command, so the asker may die at any moment.
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, bail};
+use weir_catalog::Catalog;
 use weir_catalog::extents::LastObject;
 use weir_catalog::incarnations::LogGap;
 use weir_catalog::job::{
@@ -105,7 +106,15 @@ pub async fn change_settings(
             true => meta.query(LatestCheckpoint).await.map(|(_, generation)| generation),
             false => check(&to, systems).await.context("nothing was changed")?,
         };
-        match meta.execute(ChangeSettings { from: from.clone(), to: to.clone(), fits, copied, copied_object }).await {
+        let leaves_log = old.kafka.is_none() && new.kafka.is_some();
+        if leaves_log && let Some(topic) = Catalog::from_pieces(&meta.copy_catalog().await)?.input_in_log() {
+            bail!(
+                "nothing was changed: the topic `{topic}` of Weir's own log has records, which the job would never read \
+                 from Apache Kafka. To use Kafka, create a cluster with it"
+            );
+        }
+        let change = ChangeSettings { from: from.clone(), to: to.clone(), fits, copied, copied_object, leaves_log };
+        match meta.execute(change).await {
             Err(settings::Refusal::Overtaken) => {}
             outcome => return Ok(outcome.map(|()| (from, to))?),
         }

@@ -17,7 +17,7 @@ use weir_health::timeouts::BEAT;
 use weir_kafka::{Batch, BatchBuilder, Compression, ErrorCode, HINDERED_TAG, MOST_FOOTPRINT, ORIGIN_TAG};
 use weir_runtime::faults::{planted, reached};
 
-use super::{rights, text};
+use super::{epochs, rights, text};
 use crate::allowance::{Allowance, LOOKUP_WORK};
 use crate::{
     broker::Broker,
@@ -33,9 +33,6 @@ const LONGEST_WAIT_MS: i32 = 30_000;
 const POLL_INTERVAL: Duration = Duration::from_millis(100);
 /// Less than this for a partition is not worth a read from the stores.
 const SMALLEST_SHARE: usize = 64 << 10;
-/// Weir's leaders need no epochs. But batches have had this plus their partition's id there, and librdkafka 2.2 silently
-/// stops committing if that goes back while it runs.
-const FIRST_EPOCH: i32 = 1 << 30;
 
 /// One partition of a fetch.
 struct Cursor {
@@ -376,5 +373,5 @@ fn answer(
         .with_last_stable_offset(bounds.end)
         .with_log_start_offset(bounds.earliest())
         .with_unknown_tagged_fields(origin_tag.into_iter().collect())
-        .with_records(Some(Batch::join_for_consumer(&batches, FIRST_EPOCH + partition.0 as i32))))
+        .with_records(Some(Batch::join_for_consumer(&batches, epochs::of_batches(partition, broker.meta.version())))))
 }

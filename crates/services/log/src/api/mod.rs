@@ -4,6 +4,7 @@ mod carryover;
 mod changes;
 mod configs;
 mod deleting;
+mod epochs;
 mod fetch;
 mod groups;
 mod holds;

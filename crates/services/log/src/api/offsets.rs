@@ -13,9 +13,10 @@ use kafka_protocol::messages::{
     OffsetFetchResponse, TopicName, delete_groups_response::DeletableGroupResult,
     offset_commit_request::OffsetCommitRequestPartition,
 };
+use weir_catalog::Query;
 use weir_catalog::log::{
     CommitOffsets, Committed, CommittedOffsets, DeleteGroup, GroupRefusal, GroupTooLarge, PartitionId, Sender,
-    is_job_hold,
+    TrashedOffsets, is_job_hold,
 };
 use weir_kafka::{ErrorCode, is_signed};
 use weir_runtime::{TimedOut, version::ClusterVersion};
@@ -225,13 +226,24 @@ pub(super) async fn fetch(
     line: Line,
     request: OffsetFetchRequest,
 ) -> Result<OffsetFetchResponse> {
-    let (committed, _held) = committed_offsets(broker, guest, &request.group_id).await?;
-    // A view that lacked a topic would pass its offsets off as never committed.
-    broker.refresh_layout().await?;
+    // Offsets are known by their partitions' ids. A view of any other moment might pass them off as never committed.
+    let ((committed, _held), trashed) = loop {
+        let (group, version) = (request.group_id.as_str(), broker.view.borrow().layout.version);
+        let ask = |most_bytes| CommittedOffsets { group: group.to_owned(), most_bytes };
+        let committed = ask_offsets(broker, guest, group, ask, |all| all.values().map(Committed::bytes).sum()).await?;
+        let trashed = trashed_offsets(broker, guest, &request).await?;
+        broker.refresh_layout().await?;
+        if broker.view.borrow().layout.version == version {
+            break (committed, trashed);
+        }
+    };
     let unheld = holds::cover_asked_topics(broker, guest, line, &request, &committed).await?;
     guest.allowance.take_turn().await;
     let view = broker.view.borrow();
-    let find = |topic: &str, number| committed.get(&view.find(topic, number).ok()?);
+    let find = |topic: &str, number| match view.find(topic, number) {
+        Ok(partition) => committed.get(&partition),
+        Err(_) => trashed.as_ref()?.0.get(topic)?.get(&number),
+    };
     // Repeats would let a small request ask for a huge response.
     let mut asked = BTreeMap::<TopicName, BTreeSet<i32>>::new();
     match request.topics {
@@ -256,30 +268,50 @@ pub(super) async fn fetch(
     Ok(OffsetFetchResponse::default().with_topics(topics.collect()))
 }
 
+type OffsetsByName = BTreeMap<String, BTreeMap<i32, Committed>>;
+
+/// Those of the deleted topics that `request` names. A consumer that is told of none goes by `auto.offset.reset` once its
+/// topic is brought back, which by default skips all that it has not read.
+async fn trashed_offsets<'a>(
+    broker: &Rc<Broker>,
+    guest: &'a Guest,
+    OffsetFetchRequest { group_id: group, topics, .. }: &OffsetFetchRequest,
+) -> Result<Option<(OffsetsByName, Held<'a>)>> {
+    let is_there = |name: &str| broker.view.borrow().layout.topics.contains_key(name);
+    if broker.meta.version() < ClusterVersion::FOURTH || topics.iter().flatten().all(|topic| is_there(&topic.name)) {
+        return Ok(None);
+    }
+    let ask = |most_bytes| TrashedOffsets { group: group.to_string(), most_bytes };
+    let bytes_of = |all: &OffsetsByName| all.values().flat_map(BTreeMap::values).map(Committed::bytes).sum();
+    ask_offsets(broker, guest, group, ask, bytes_of).await.map(Some)
+}
+
 /// A tiny request makes a voter send all of a group's offsets, so a group that is mostly notes is throttled.
 ///
-/// That comes first, since a client that has hung up pays nothing afterwards.
-async fn committed_offsets<'a>(
+/// That comes first, since a client that has hung up pays nothing afterwards. `ask` is given the bytes that are paid for.
+async fn ask_offsets<'a, Offsets: Default + 'static, Q: Query<Reply = Result<Offsets, GroupTooLarge>> + 'static>(
     broker: &Rc<Broker>,
     Guest { allowance, memory, .. }: &'a Guest,
     group: &str,
-) -> Result<(BTreeMap<PartitionId, Committed>, Held<'a>)> {
+    ask: impl Fn(usize) -> Q,
+    bytes_of: impl Fn(&Offsets) -> usize,
+) -> Result<(Offsets, Held<'a>)> {
     // No group has such an id, and the voters are not to be sent megabytes of it.
     if check_group_id(group).is_err() {
-        return Ok((BTreeMap::new(), memory.hold(0)));
+        return Ok((Offsets::default(), memory.hold(0)));
     }
     let mut paid_bytes = 0;
     loop {
         let (slot, asker) = (allowance.catalog_call().await, broker.clone());
-        let query = CommittedOffsets { group: group.to_owned(), most_bytes: ORDINARY_GROUP_BYTES + paid_bytes };
+        let query = ask(ORDINARY_GROUP_BYTES + paid_bytes);
         let asking = async move {
             let _slot = slot;
             asker.patiently(asker.meta.query(query)).await
         };
         match Errand::new(&broker.host, asking).await? {
-            Ok(committed) => {
-                let held = memory.hold(committed.values().map(Committed::bytes).sum());
-                return Ok((committed, held));
+            Ok(offsets) => {
+                let held = memory.hold(bytes_of(&offsets));
+                return Ok((offsets, held));
             }
             Err(GroupTooLarge { bytes }) => {
                 allowance.throttle(Work::Offsets, VOTER_WORK * (bytes - paid_bytes)).await;

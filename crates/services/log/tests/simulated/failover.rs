@@ -311,7 +311,7 @@ fn a_stored_batchs_retry_is_acknowledged_though_the_limit_has_been_lowered() {
         world
             .cluster
             .meta
-            .execute(ChangeSettings { from, to, fits: None, copied: None, copied_object: None })
+            .execute(ChangeSettings { from, to, fits: None, copied: None, copied_object: None, leaves_log: false })
             .await
             .unwrap();
         world.brokers.processes().iter().for_each(|broker| broker.start());

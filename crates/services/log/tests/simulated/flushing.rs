@@ -34,7 +34,7 @@ fn a_busy_broker_flushes_as_often_as_the_checkpoint_interval_calls_for() {
             world
                 .cluster
                 .meta
-                .execute(ChangeSettings { from, to, fits: None, copied: None, copied_object: None })
+                .execute(ChangeSettings { from, to, fits: None, copied: None, copied_object: None, leaves_log: false })
                 .await
                 .unwrap();
             for number in 0..300 {

@@ -40,5 +40,6 @@ mod small_requests;
 mod static_members;
 mod topic_ids;
 mod topics;
+mod undeleted;
 mod world;
 mod zones;

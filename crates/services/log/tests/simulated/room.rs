@@ -177,7 +177,7 @@ async fn set_retention(world: &World, age_ms: u64) {
     world
         .cluster
         .meta
-        .execute(ChangeSettings { from, to, fits: None, copied: None, copied_object: None })
+        .execute(ChangeSettings { from, to, fits: None, copied: None, copied_object: None, leaves_log: false })
         .await
         .unwrap();
 }

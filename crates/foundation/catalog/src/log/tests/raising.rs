@@ -24,7 +24,7 @@ impl Fixture {
         let build = Versions::SOURCE;
         self.change(Change::Register(Registration { node, zone, address: None, nonce: 0, replaces: None, build }));
         self.catalog.plan.wanted.machines.push(PlannedMachine { name: "new".into(), ..Default::default() });
-        assert_eq!(self.apply(ChangePlan(plan::Change::RaiseVersion)).unwrap().version, ClusterVersion::THIRD);
+        assert_eq!(self.apply(ChangePlan(plan::Change::RaiseVersion)).unwrap().version, ClusterVersion::NEWEST);
     }
 }
 
