@@ -183,6 +183,8 @@ impl Printed {
                     block.printing.spend(row[KEYS].size())?;
                 }
             }
+        } else if matches!(shape.kind_of(KEYS), None | Some(REPEATED)) {
+            recover_keys(block, shape, &literals, &mut cells, &mut buffer)?;
         }
         buffer.extend([0; SLACK]);
         Ok(Printed { buffer, literals, cells })
@@ -197,6 +199,32 @@ impl Printed {
             cells: &self.cells[place.wrapping_mul(width)..][..width],
         }
     }
+}
+
+/// Prints the keys that are repeated in a shape which has no slot for that. Each is its record's whole value.
+///
+/// Only the splitter of commit `2c403a07` has stored such keys, when it cut binary values out of their shape.
+fn recover_keys(
+    block: &Block,
+    shape: &Shape,
+    literals: &[Piece],
+    cells: &mut [Piece],
+    buffer: &mut Vec<u8>,
+) -> Result<(), Malformed> {
+    let keys = shape.column(KEYS, block)?;
+    let rows = cells.chunks_exact_mut(FIRST_SLOT + shape.template.slots()).enumerate();
+    for (place, row) in rows.filter(|(place, _)| keys.cell(*place).kind == REPEATED) {
+        let start = buffer.len();
+        let slots = literals.iter().zip(&row[FIRST_SLOT..]).flat_map(|(literal, token)| [literal, token]);
+        for piece in slots.chain(literals.last()) {
+            block.printing.spend(piece.size())?;
+            buffer.extend_from_within(piece.start as usize..piece.start as usize + piece.size());
+        }
+        let is_quoted = shape.template.is_bare() && shape.column(FIRST_SLOT, block)?.cell(place).kind == QUOTED;
+        let quotes = usize::from(is_quoted);
+        row[KEYS] = Piece { start: (start + quotes) as u32, size: (buffer.len() - start - 2 * quotes) as u32 };
+    }
+    Ok(())
 }
 
 fn append(buffer: &mut Vec<u8>, texts: &[&[u8]]) -> Piece {

@@ -376,7 +376,8 @@ impl Rows {
     /// Those of its whole values that `cut` has left so.
     fn without(&self, cut: &Cut) -> Rows {
         let left = self.cells.chunks_exact(self.width()).zip(&cut.places).filter(|(_, place)| place.is_none());
-        let mut rest = Rows { cells: left.flat_map(|(row, _)| row).copied().collect(), ..Rows::default() };
+        let cells = left.flat_map(|(row, _)| row).copied().collect();
+        let mut rest = Rows { cells, key_slot: self.key_slot, ..Rows::default() };
         rest.template.make_bare();
         rest
     }

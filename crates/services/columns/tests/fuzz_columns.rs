@@ -29,7 +29,8 @@ const LIMIT: Limit = Limit { memory_bytes: 16 << 20, memory_per_byte: 1024, ..Li
 const RECODED_LIMIT: Limit = Limit { memory_bytes: 512 << 20, cpu: Duration::from_secs(2), ..LIMIT };
 
 fn seeds() -> impl Iterator<Item = Vec<Sent>> {
-    (0..200).flat_map(|seed| [records::of_seed(seed), encodings::of_seed(seed)]).filter(|records| records.len() <= 30)
+    let kinds = |seed| [records::of_seed(seed), encodings::of_seed(seed), encodings::mixed(seed)];
+    (0..200).flat_map(kinds).filter(|records| records.len() <= 30)
 }
 
 fn joined_seeds() -> impl Iterator<Item = Vec<u8>> {
@@ -52,6 +53,17 @@ fn records_in(input: &[u8]) -> Vec<Sent> {
 fn records() {
     let target = Target::new("columns-records").limit(LIMIT).seeds(joined_seeds());
     target.run(|input| _ = check(&mut cutting(), &records_in(input)));
+}
+
+/// A fuzzer would seldom make a key that equals its value, so each value that has no key is its own.
+#[test]
+fn own_keys() {
+    Target::new("columns-own-keys").limit(LIMIT).seeds(joined_seeds()).run(|input| {
+        let own = |record: Sent| Sent { key: record.key.or(record.value.clone()), ..record };
+        let records = Vec::from_iter(records_in(&input[..input.len().min(LARGEST_RECORD / 2)]).into_iter().map(own));
+        check(&mut cutting(), &records);
+        recoded::check(&[pack(&mut cutting(), &records)], &mut Vec::new(), 1 << 20);
+    });
 }
 
 #[test]

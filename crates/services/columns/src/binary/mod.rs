@@ -9,7 +9,7 @@ mod guess;
 pub(crate) mod keys;
 
 use self::field::Field;
-use crate::cell::{Cell, VERBATIM, range};
+use crate::cell::{Cell, REPEATED, VERBATIM, range};
 use crate::splitter::Rows;
 use crate::template::Template;
 use crate::{FIRST_SLOT, HEADERS, KEYS};
@@ -46,7 +46,9 @@ impl Cut {
     pub fn of(whole: &[Cell], buffer: &[u8], most_shapes: usize, mut most_columns: usize) -> Cut {
         let (whole, _) = whole.as_chunks::<WHOLE>();
         let mut cut = Cut { places: vec![None; whole.len()], ..Cut::default() };
-        let mut left = Vec::from_iter((0..whole.len()).filter(|&row| whole[row][FIRST_SLOT].kind == VERBATIM));
+        // A key that repeats its whole value needs that value to stay one token.
+        let may_be_cut = |&row: &usize| whole[row][FIRST_SLOT].kind == VERBATIM && whole[row][KEYS].kind != REPEATED;
+        let mut left = Vec::from_iter((0..whole.len()).filter(may_be_cut));
         let (value, mut wrong_guesses) = (|row: usize| range(whole[row][FIRST_SLOT].content), 0);
         while left.len() >= LEAST_RECORDS && wrong_guesses < WRONG_GUESSES && cut.shapes.len() < most_shapes {
             let samples = Vec::from_iter(left.iter().take(SAMPLES).map(|&row| &buffer[value(row)]));

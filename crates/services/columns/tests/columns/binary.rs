@@ -6,7 +6,7 @@ use rand::{Rng, SeedableRng, rngs::StdRng};
 use weir_columns::{Block, Printer, Splitter};
 
 use crate::checks::{Sent, check, pack, read_all};
-use crate::encodings::{CONFLUENT, cutting, of_seed, string, tagged, varint, zigzag};
+use crate::encodings::{CONFLUENT, cutting, mixed, of_seed, string, tagged, varint, zigzag};
 use crate::recoded;
 
 const SEEDS: u64 = 1_000;
@@ -31,6 +31,34 @@ fn records_of_any_schema_come_back_however_they_are_damaged() {
         let failure = catch_unwind(check_seeds).expect_err(bug);
         assert!(failure.downcast_ref::<String>().is_some_and(|it| it.contains("other bytes")), "{bug}");
     }
+}
+
+#[test]
+fn keys_that_equal_their_values_come_back_among_text_numbers_and_binary_values() {
+    let (mut splitter, mut cut) = (cutting(), 0);
+    for records in (0..5 * SEEDS).map(mixed) {
+        check(&mut splitter, &records);
+        let block = pack(&mut splitter, &records);
+        recoded::check(&[block.clone(), block.clone()], &mut Vec::new(), 1 << 20);
+        cut += u64::from(Block::has_binary_fields(&block));
+    }
+    assert!(cut > SEEDS / 2, "only {cut} blocks were cut");
+}
+
+/// A few records whose keys are their values, and then readings in Protocol Buffers or more such words.
+fn records_with_own_keys(block: usize) -> Vec<Sent> {
+    let own = |value: &str| Sent::of(Some(value.trim_matches('"').as_bytes()), value.as_bytes());
+    let reading = |meter: u64| Sent::of(None, &[1, 2, 3].map(|it| tagged(it, 0, &varint(meter * it * 977))).concat());
+    let first = [&["17"][..], &["17", "\"a name\"", "2.50", "true"], &["17"]][block];
+    let word = |number: u64| own(&format!("H{}", char::from(number as u8 + 20)));
+    let rest = (1..60).map(|number| if block == 2 && number > 45 { word(number) } else { reading(number) });
+    first.iter().map(|value| own(value)).chain(rest).collect()
+}
+
+/// Cluster version 3 began with a splitter that kept such a key as "repeated", but not what it repeats.
+#[test]
+fn keys_that_were_stored_without_their_slot_are_recovered() {
+    check_stored(include_bytes!("unlinked-keys.blocks"), (0..3).map(records_with_own_keys));
 }
 
 #[test]
@@ -136,13 +164,16 @@ fn stored_records(block: usize) -> Vec<Sent> {
     (1..30).map(record).collect()
 }
 
-/// `format-2.blocks` never changes. Each block has its size in two bytes before it.
 #[test]
 fn blocks_of_format_2_are_read() {
-    let mut rest = &include_bytes!("format-2.blocks")[..];
-    for records in (0..4).map(stored_records) {
-        let size = u16::from_be_bytes(*rest.split_off(..2).unwrap().first_chunk().unwrap());
-        let bytes = rest.split_off(..size.into()).unwrap();
+    check_stored(include_bytes!("format-2.blocks"), (0..4).map(stored_records));
+}
+
+/// These files never change. Each block has its size in two bytes before it.
+fn check_stored(mut file: &'static [u8], blocks: impl Iterator<Item = Vec<Sent>>) {
+    for records in blocks {
+        let size = u16::from_be_bytes(*file.split_off(..2).unwrap().first_chunk().unwrap());
+        let bytes = file.split_off(..size.into()).unwrap();
         assert!(Block::has_binary_fields(bytes));
         let block = Block::open(bytes.into()).unwrap();
         for (index, record) in records.iter().enumerate() {

@@ -82,6 +82,35 @@ pub fn of_seed(seed: u64) -> Vec<Sent> {
     (0..count).map(record).collect()
 }
 
+/// Runs of binary records, bare numbers, words and strings in one block. Many a key is its record's whole value.
+pub fn mixed(seed: u64) -> Vec<Sent> {
+    let random = &mut StdRng::seed_from_u64(seed);
+    let (mut binary, mut records) = (of_seed(seed).into_iter().cycle(), Vec::new());
+    let share_of_own_keys = [0.1, 0.5, 1.0][random.random_range(0..3)];
+    for _ in 0..random.random_range(1..8) {
+        let kind = random.random_range(0..8);
+        for _ in 0..random.random_range(1..if kind < 2 { 40 } else { 6 }) {
+            let number = random.random::<i64>() >> random.random_range(32..64);
+            let mut record = binary.next().expect("it has records");
+            let bare: Vec<u8> = match kind {
+                0 => record.value.clone().unwrap_or_default(),
+                1 => zigzag(number),
+                2 | 3 => number.to_string().into(),
+                4 => format!("{:.2}", number as f64 / 100.0).into(),
+                5 => format!("id{number:x}").into(),
+                6 => ["null", "true", "1e5", "007"][number as usize % 4].into(),
+                _ => format!("name {number}").into(),
+            };
+            record.value = Some(if kind == 7 { [b"\"", &bare[..], b"\""].concat() } else { bare.clone() });
+            if random.random_bool(share_of_own_keys) {
+                record.key = Some(bare);
+            }
+            records.push(record);
+        }
+    }
+    records
+}
+
 fn spoil(part: &mut Option<Vec<u8>>, random: &mut StdRng) {
     let Some(bytes) = part.as_mut().filter(|it| !it.is_empty()) else { return *part = Some(b"odd".into()) };
     let place = random.random_range(0..bytes.len());

@@ -7,6 +7,7 @@ mod content;
 mod expander;
 mod lz4;
 mod old_formats;
+mod readback;
 mod reader;
 mod recoding;
 mod recompressor;

@@ -7,11 +7,16 @@
 #[cfg(test)]
 mod tests;
 
-use weir_columns::{LARGEST_RECORD, Parts, Splitter};
+use weir_columns::{LARGEST_RECORD, Parts, Printer, Splitter};
 use weir_runtime::version::ClusterVersion;
 
+use super::readback::Checksum;
+use super::recompressor::Recompressor;
 use super::records::{Cursor, NO_HEADERS};
 use super::{Batch, Compression, Envelope, HEADER_BYTES, Record, Sequence};
+
+/// The work of reading one record back.
+const READBACK_WORK: usize = 32;
 
 /// A valid batch, on its way into the log.
 #[derive(Clone)]
@@ -61,9 +66,16 @@ impl Storable {
         self.sent.compression().expect("it is valid")
     }
 
-    fn write_as_sent(&self, output: &mut Vec<u8>) {
+    /// Appends it as it was sent, unless it is small and its codec needs compressing again.
+    fn write_without_columns(&self, output: &mut Vec<u8>) {
         let start = output.len();
-        output.extend_from_slice(&self.sent.0);
+        match self.small_records().and_then(|records| Some((records, Recompressor::new(&self.sent.0, self.codec())?))) {
+            Some((records, mut recompressor)) => {
+                recompressor.write(records, true);
+                output.extend(recompressor.finish());
+            }
+            None => output.extend_from_slice(&self.sent.0),
+        }
         Batch::note_footprint(&mut output[start..], self.footprint);
     }
 }
@@ -73,6 +85,9 @@ impl Storable {
 pub struct Coder {
     pub(super) splitter: Splitter,
     base_timestamp: i64,
+    /// That of the records in the splitter.
+    pushed: Checksum,
+    printer: Printer,
     work: usize,
 }
 
@@ -101,7 +116,7 @@ impl Coder {
         while let Some(first) = batches.first() {
             let mut count = 1;
             match &first.form {
-                Form::AsSent => first.write_as_sent(output),
+                Form::AsSent => first.write_without_columns(output),
                 Form::Recoded(batches) => output.extend_from_slice(batches),
                 Form::Small(_) => count = self.gather(batches, output),
             }
@@ -140,9 +155,9 @@ impl Coder {
             let codec = if is_worth_compressing { codec } else { Compression::None };
             self.work += plain_bytes + self.finish(codec, sequence, footprint, output);
         }
-        if may_stay && !(1..sent_bytes).contains(&(output.len() - start)) {
+        if output.len() == start || may_stay && output.len() - start >= sent_bytes {
             output.truncate(start);
-            batches.iter().for_each(|batch| batch.write_as_sent(output));
+            batches.iter().for_each(|batch| batch.write_without_columns(output));
         }
         count
     }
@@ -160,21 +175,25 @@ impl Coder {
     #[inline(always)]
     pub(super) fn push(&mut self, timestamp: i64, parts: Parts<'_>) {
         if self.splitter.is_empty() {
-            self.base_timestamp = timestamp;
+            (self.base_timestamp, self.pushed) = (timestamp, Checksum::default());
         }
+        self.pushed.add(timestamp, parts);
         self.splitter.push(timestamp, parts);
     }
 
     /// Adds several such, and says whether they still gain from columns.
     pub(super) fn push_until_futile(&mut self, records: &[(i64, Parts<'_>)]) -> bool {
         if let Some(&(timestamp, _)) = records.first().filter(|_| self.splitter.is_empty()) {
-            self.base_timestamp = timestamp;
+            (self.base_timestamp, self.pushed) = (timestamp, Checksum::default());
         }
+        records.iter().for_each(|&(timestamp, parts)| self.pushed.add(timestamp, parts));
         self.splitter.push_until_futile(records);
         !self.splitter.is_futile()
     }
 
     /// Appends a batch of the records so far, which other consumers are to get in `codec`. Gives the work that they took.
+    ///
+    /// It appends nothing unless the batch gives the very same records back.
     pub(super) fn finish(
         &mut self,
         codec: Compression,
@@ -184,7 +203,16 @@ impl Coder {
     ) -> usize {
         let (count, base_timestamp) = (self.splitter.len(), self.base_timestamp);
         let envelope = Envelope { codec: codec as u8, sequence, appended_ms: -1, footprint };
-        envelope.wrap(count, base_timestamp, output, |output| self.splitter.finish(output))
+        let start = output.len();
+        let (work, read) = envelope.wrap(count, base_timestamp, output, |output| {
+            let block = output.len();
+            (self.splitter.finish(output), Checksum::of_block(&output[block..], &mut self.printer))
+        });
+        if read != Ok(self.pushed) {
+            tracing::error!("records came back changed from columns, and are stored without. Please report this");
+            output.truncate(start);
+        }
+        work + READBACK_WORK * count
     }
 }
 

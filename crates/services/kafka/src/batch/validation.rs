@@ -128,8 +128,9 @@ impl Validation {
             if outcome.is_ok() && self.suits_columns && !coder.splitter.is_empty() {
                 let earlier = self.next_offset.wrapping_sub(self.sent.base_offset()) as usize - coder.splitter.len();
                 let sequence = self.sent.sequence().map(|first| first.after(earlier as i32));
-                reader.work += coder.finish(self.codec, sequence, (self.footprint - footprint_before) as u32, batches);
-                self.suits_columns = batches.len() < self.sent.0.len();
+                let (before, footprint) = (batches.len(), (self.footprint - footprint_before) as u32);
+                reader.work += coder.finish(self.codec, sequence, footprint, batches);
+                self.suits_columns = (before + 1..self.sent.0.len()).contains(&batches.len());
             }
             reader.validation_bytes = batches.capacity() + coder.splitter.memory_bytes();
         }

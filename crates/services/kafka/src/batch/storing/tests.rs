@@ -1,5 +1,8 @@
+use std::rc::Rc;
+
 use rand::seq::IndexedRandom;
 use rand::{Rng, SeedableRng, rngs::StdRng};
+use weir_runtime::faults::{Observer, observe};
 
 use super::super::{BatchBuilder, BatchError, BatchReader, Progress, Restorer, Validation};
 use super::*;
@@ -168,5 +171,27 @@ fn restoring_a_small_batch_that_expands_far_is_bounded_and_priced() {
         let content_bytes = batch.record_count() as usize * value.len();
         assert!(batch.0.len() < 2000 && batch.noted_footprint() > content_bytes);
         assert!((content_bytes..weir_columns::MOST_BYTES).contains(&work));
+    }
+}
+
+#[test]
+fn records_that_columns_would_change_are_stored_without_them() {
+    struct Planted;
+    impl Observer for Planted {
+        fn is_planted(&self, name: &'static str) -> bool {
+            name == "columns-trust-keys"
+        }
+        fn reached(&self, _: &'static str) {}
+        fn crash_point(&self, _: &'static str) {}
+    }
+    observe(Some(Rc::new(Planted)));
+    let codecs = [Compression::None, Compression::Lz4, Compression::Gzip, Compression::Snappy, Compression::Zstd];
+    for (codec, count) in codecs.into_iter().flat_map(|codec| [(codec, 20), (codec, 20_000)]) {
+        let (random, mut builder) = (&mut StdRng::seed_from_u64(1), BatchBuilder::default());
+        (0..count).for_each(|_| push_reading(random, &mut builder, None));
+        let value = Some(&br#"{"meter":1,"at":2.5,"milli_wh":3}"#[..]);
+        builder.push_parts(1 << 40, Parts { key: Some(b"another"), value, headers: None });
+        let sent = [builder.finish(codec, None)];
+        assert!(records_of(&stored(&sent)) == records_of(&sent), "{count} records in {codec:?} have changed");
     }
 }
