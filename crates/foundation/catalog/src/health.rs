@@ -59,6 +59,9 @@ pub struct Verdict {
     pub usual: Duration,
     /// The longest wait that would have done no harm.
     pub harmless: Duration,
+    /// The number of the first job's worker, if that alone was kept from running. Only from cluster version 4.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub worker: Option<u32>,
 }
 
 /// What can be wrong with a machine.
@@ -155,7 +158,8 @@ impl JobCommand for Quarantine {
             .suspects
             .retain(|machine, it| it.verdict.ailment != Ailment::Stalls || !self.instead_of.contains(machine));
         let is_open = |it: &Suspect| matches!(it.verdict.ailment, Ailment::Disk | Ailment::Stalls);
-        let verdict = Some(Verdict { ailment: Ailment::Stalls, waited: zero, usual: zero, harmless: zero });
+        let verdict =
+            Some(Verdict { ailment: Ailment::Stalls, waited: zero, usual: zero, harmless: zero, worker: None });
         let machines = self.machines.into_iter().filter(|machine| health.suspect(machine).is_none_or(is_open));
         let verdicts = machines.map(|machine| (machine, verdict)).collect();
         catalog.enter_verdicts(verdicts, *context);

@@ -43,7 +43,10 @@ fn one_coordinator_at_a_time_has_the_job_and_each_claim_fences() {
 
 fn judge(fixture: &mut Fixture, machine: usize, ailment: Ailment) {
     let (waited, usual, harmless) = Default::default();
-    fixture.change(Change::Judge(vec![(machine.to_string(), Some(Verdict { ailment, waited, usual, harmless }))]));
+    fixture.change(Change::Judge(vec![(
+        machine.to_string(),
+        Some(Verdict { ailment, waited, usual, harmless, worker: None }),
+    )]));
 }
 
 #[test]

@@ -179,6 +179,9 @@ impl Judge {
             verdicts.extend(self.judge_probations(count, catalog));
             verdicts.extend(self.judge_own_hearing());
         }
+        for (id, verdict) in verdicts.iter_mut().filter_map(|(id, verdict)| Some((*id, verdict.as_mut()?))) {
+            verdict.worker = self.starved_worker(id, verdict.ailment, catalog);
+        }
         let verdicts = Vec::from_iter(verdicts.into_iter().filter_map(|(id, verdict)| self.pronounce(id, verdict)));
         changes.extend((!verdicts.is_empty()).then_some(Change::Judge(verdicts)));
         changes

@@ -73,7 +73,7 @@ impl Judge {
     pub(super) fn judge_silence(&self) -> Verdicts {
         let verdict = |it: &Machine| {
             let waited = TICK * it.silence.unwrap_or(0) as u32;
-            Verdict { ailment: Ailment::Silent, waited, usual: Duration::ZERO, harmless: HARMLESS_WAIT }
+            Verdict { ailment: Ailment::Silent, waited, usual: Duration::ZERO, harmless: HARMLESS_WAIT, worker: None }
         };
         let new = (0..).zip(&self.machines).filter(|(_, it)| it.absence.is_silent && it.is_in_service());
         new.map(|(id, it)| (id, Some(verdict(it)))).collect()

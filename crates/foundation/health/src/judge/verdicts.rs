@@ -4,6 +4,8 @@ use std::collections::BTreeSet;
 
 use weir_catalog::Catalog;
 use weir_catalog::health::{Ailment, Verdict};
+use weir_catalog::sessions::Role;
+use weir_runtime::version::ClusterVersion;
 
 use super::probation::Probation;
 use super::{Judge, Machine, MachineId};
@@ -95,7 +97,10 @@ impl Judge {
         // The cluster does without a fifth of its machines, as without a zone. So few may as well have lost this zone.
         (unheard > self.machines.iter().filter(is_known).count() / 5).then_some(())?;
         let usual = self.comparisons[Network].usual;
-        Some((own, Some(Verdict { ailment: Ailment::Cut, waited: SLOW_MACHINE, usual, harmless: HARMLESS_WAIT })))
+        Some((
+            own,
+            Some(Verdict { ailment: Ailment::Cut, waited: SLOW_MACHINE, usual, harmless: HARMLESS_WAIT, worker: None }),
+        ))
     }
 
     fn census(&self, resource: Resource) -> Census {
@@ -117,7 +122,20 @@ impl Judge {
             Network if is_cut_off => Ailment::Cut,
             Network => Ailment::Network,
         };
-        Verdict { ailment, waited, usual: self.comparisons[resource].usual, harmless: self.harmless(resource) }
+        Verdict {
+            ailment,
+            waited,
+            usual: self.comparisons[resource].usual,
+            harmless: self.harmless(resource),
+            worker: None,
+        }
+    }
+
+    /// See [`Verdict::worker`].
+    pub(super) fn starved_worker(&self, id: MachineId, ailment: Ailment, catalog: &Catalog) -> Option<u32> {
+        (ailment == Ailment::Processor && catalog.plan.version >= ClusterVersion::FOURTH).then_some(())?;
+        let waiter = self.machines[id].gauges[Processor].harm.lone_waiter(self.presence.now)?;
+        catalog.sessions.get(waiter).filter(|it| it.node.role == Role::Worker).map(|it| it.node.index)
     }
 
     pub(super) fn judge_probations(&mut self, slots: u32, catalog: &Catalog) -> Verdicts {

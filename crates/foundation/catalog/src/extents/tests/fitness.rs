@@ -6,7 +6,7 @@ use crate::health::{Ailment, Verdict};
 impl Fixture {
     fn suspect(&mut self, machine: usize) {
         let time = Duration::from_secs(1);
-        let verdict = Verdict { ailment: Ailment::Disk, waited: time, usual: time, harmless: time };
+        let verdict = Verdict { ailment: Ailment::Disk, waited: time, usual: time, harmless: time, worker: None };
         self.change(Change::Judge(vec![(machine.to_string(), Some(verdict))]));
     }
 }

@@ -7,6 +7,7 @@ use weir_catalog::Query;
 use weir_catalog::changes::{Outcome, Registration};
 use weir_catalog::health::{Ailment, ListSuspects};
 use weir_catalog::sessions::NodeId;
+use weir_runtime::version::ClusterVersion;
 
 use super::*;
 use crate::{Peers, Ping};
@@ -303,6 +304,30 @@ fn where_all_are_heard_fitfully_none_is_silent_for_a_longer_gap() {
     assert_eq!(cluster.run(1.8, silent), []);
     assert!(cluster.catalog.sessions.is_up(cluster.probers[2]));
     assert_eq!(cluster.run(2.0, silent), [(2, Ailment::Silent)]);
+}
+
+#[test]
+fn the_verdict_names_a_worker_that_is_starved_alone() {
+    let named = |version, stall_of_prober| {
+        let mut cluster = Cluster::new(5);
+        cluster.catalog.plan.version = version;
+        let node = NodeId { machine: "2".into(), role: Role::Worker, index: 7, job: Default::default() };
+        let (zone, build) = ("2".into(), weir_runtime::version::Versions::SOURCE);
+        let registration = Registration { node, zone, address: None, nonce: 0, replaces: None, build };
+        let Outcome::Registered(worker) = cluster.apply(Change::Register(registration)) else { unreachable!() };
+        let stall = |machine| if machine == 2 { stall_of_prober } else { Duration::ZERO };
+        for _ in 0..10 {
+            cluster.judge.heard(worker, ConnectionId(99));
+            cluster.judge.take_report(&cluster.catalog, worker, &Report { stall: SLOW, ..Report::default() });
+            cluster.run(0.4, World { stall: &stall, ..SOUND });
+        }
+        let verdict = cluster.catalog.health.suspect("2").expect("it is a suspect").verdict;
+        assert_eq!(verdict.ailment, Ailment::Processor);
+        verdict.worker
+    };
+    assert_eq!(named(ClusterVersion::FOURTH, QUICK), Some(7));
+    assert_eq!(named(ClusterVersion::FOURTH, SLOW), None);
+    assert_eq!(named(ClusterVersion::THIRD, QUICK), None);
 }
 
 #[test]

@@ -168,6 +168,9 @@ pub(super) fn slow_machine(overview: &Overview) -> Option<Finding> {
     let mut ill = Vec::from_iter(overview.machines.iter().filter(|it| !it.is_up || it.verdict.is_some()));
     ill.sort_by_key(|it| (it.is_up, it.verdict.is_some_and(|verdict| verdict.ailment != Ailment::Silent)));
     let describe = |machine: &&MachineOverview| match machine.verdict.filter(|_| machine.is_up) {
+        Some(verdict) if let Some(worker) = starved_worker(machine) => {
+            format!("{worker} is slow: it was kept from running for {}", show(verdict.waited))
+        }
         Some(verdict) => format!("{} {verdict}", machine.name),
         None => are_down(&[&machine.name]),
     };
@@ -176,10 +179,19 @@ pub(super) fn slow_machine(overview: &Overview) -> Option<Finding> {
         clause += &format!("; {} more are down or suspects", ill.len() - MOST_NAMED);
     }
     let planned = planned_workers(overview);
-    if let Some(running) = overview.job.as_ref().map(|job| job.workers.len()).filter(|&it| it < planned) {
-        clause += &format!(", and the job runs on {running} of its {planned} workers");
+    if let Some(running) = overview.job.as_ref().map(|job| &job.workers).filter(|it| it.len() < planned) {
+        let worker = starved_worker(ill[0]).filter(|_| ill.len() == 1 && running.len() + 1 == planned);
+        clause += &match worker {
+            Some(name) if running.iter().all(|it| it.name != name) => ", and the job runs without it".to_owned(),
+            _ => format!(", and the job runs on {} of its {planned} workers", running.len()),
+        };
     }
     Finding::blaming(&ill[0].name, clause, if ill[0].is_up { advice } else { START_MACHINES })
+}
+
+/// The one worker whose waits have made `machine` a suspect. Its own figures go once the job has left it.
+fn starved_worker(machine: &MachineOverview) -> Option<String> {
+    Some(format!("worker {} of {}", machine.verdict.filter(|_| machine.is_up)?.worker?, machine.name))
 }
 
 pub(super) fn planned_workers(overview: &Overview) -> usize {

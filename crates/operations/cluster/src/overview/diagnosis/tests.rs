@@ -182,7 +182,7 @@ fn a_disk_is_blamed_before_the_worker_that_waits_for_it() {
     let slow = |overview: &mut Overview| {
         third(overview).upload = milliseconds(8000);
         let (waited, usual, harmless) = (milliseconds(900), milliseconds(4), milliseconds(100));
-        overview.machines[1].verdict = Some(Verdict { ailment: Ailment::Disk, waited, usual, harmless });
+        overview.machines[1].verdict = Some(Verdict { ailment: Ailment::Disk, waited, usual, harmless, worker: None });
     };
     let sentence = "Output is on time, but m2 has a slow disk: a write took 900 ms, where 4 ms is usual.";
     check(slow, Level::Warning, Some("m2"), sentence);
@@ -196,7 +196,7 @@ fn a_verdict_is_named_before_the_failures_that_led_to_it() {
         [20, 15, 10].into_iter().for_each(|seconds_ago| fail(overview, seconds_ago));
         job(overview).workers.remove(2);
         let (waited, usual, harmless) = Default::default();
-        overview.machines[2].verdict = Some(Verdict { ailment: Ailment::Cut, waited, usual, harmless });
+        overview.machines[2].verdict = Some(Verdict { ailment: Ailment::Cut, waited, usual, harmless, worker: None });
     };
     let sentence = "Output is on time, but m3 does not reach some of the other machines, and the job runs on 4 of its 5 \
                     workers.";
@@ -204,9 +204,25 @@ fn a_verdict_is_named_before_the_failures_that_led_to_it() {
 }
 
 #[test]
+fn a_slow_worker_is_still_named_once_its_machine_is_a_suspect() {
+    let judged = |overview: &mut Overview| {
+        let (waited, usual, harmless) = (milliseconds(748), milliseconds(1), milliseconds(100));
+        let verdict = Verdict { ailment: Ailment::Processor, waited, usual, harmless, worker: Some(0) };
+        overview.machines[2].verdict = Some(verdict);
+    };
+    let sentence = "Output is on time, but worker 0 of m3 is slow: it was kept from running for 748 ms.";
+    check(judged, Level::Warning, Some("m3"), sentence);
+    let left_out = |overview: &mut Overview| {
+        judged(overview);
+        job(overview).workers.remove(2);
+    };
+    check(left_out, Level::Warning, Some("m3"), &sentence.replace("ms.", "ms, and the job runs without it."));
+}
+
+#[test]
 fn a_suspect_that_may_be_mended_hides_no_other_machine() {
     let (waited, usual, harmless) = (milliseconds(900), milliseconds(4), milliseconds(100));
-    let verdict = |ailment| Some(Verdict { ailment, waited, usual, harmless });
+    let verdict = |ailment| Some(Verdict { ailment, waited, usual, harmless, worker: None });
     let three_are_ill = |overview: &mut Overview| {
         overview.machines[1].verdict = verdict(Ailment::Disk);
         overview.machines[2].verdict = verdict(Ailment::Cut);
