@@ -7,6 +7,9 @@ from functools import partial
 from . import billing, expiry, jobs, storage, successors, tenants, upgrades
 from .site import Site
 
+# Where commit 2c403a07, the first with cluster version 3, stands among the releases.
+THIRD = (0, 3, 1)
+
 
 @dataclass
 class Case:
@@ -16,7 +19,7 @@ class Case:
     since: tuple[int, ...] = (0, 1, 0)
 
     def is_in(self, release: str) -> bool:
-        return self.since <= tuple(map(int, release.split(".")))
+        return self.since <= (THIRD if release == "2c403a07" else tuple(map(int, release.split("."))))
 
 
 def event_time(ports: int, query: str, columns: str) -> Case:
@@ -50,15 +53,15 @@ CASES = {
     "kafka": Case(6400, upgrades.prepare_kafka, upgrades.resume_kafka, since=(0, 3, 0)),
     "remade": Case(6336, successors.prepare_remade, successors.resume_remade, since=(0, 3, 0)),
     "restored": Case(6272, successors.prepare_restored, successors.resume_restored, since=(0, 3, 0)),
-    "staged": Case(6208, upgrades.prepare_staged, upgrades.resume_staged, since=(0, 4, 0)),
-    "watermarks": Case(6144, expiry.prepare_watermarks, expiry.resume_watermarks, since=(0, 4, 0)),
-    "floors": Case(6080, expiry.prepare_floors, expiry.resume_floors, since=(0, 4, 0)),
-    "moments": Case(6016, expiry.prepare_moments, expiry.resume_moments, since=(0, 4, 0)),
-    "deleted": Case(5824, expiry.prepare_deleted, expiry.resume_deleted, since=(0, 4, 0)),
-    "coded": Case(5760, storage.prepare_coded, storage.resume_coded, since=(0, 4, 0)),
-    "objects": Case(5696, storage.prepare_objects, storage.resume_objects, since=(0, 4, 0)),
-    "borrowed": Case(5568, storage.prepare_borrowed, storage.resume_borrowed, since=(0, 4, 0)),
-    "rights": Case(5504, tenants.prepare_rights, tenants.resume_rights, since=(0, 4, 0)),
+    "staged": Case(6208, upgrades.prepare_staged, upgrades.resume_staged, since=THIRD),
+    "watermarks": Case(6144, expiry.prepare_watermarks, expiry.resume_watermarks, since=THIRD),
+    "floors": Case(6080, expiry.prepare_floors, expiry.resume_floors, since=THIRD),
+    "moments": Case(6016, expiry.prepare_moments, expiry.resume_moments, since=THIRD),
+    "deleted": Case(5824, expiry.prepare_deleted, expiry.resume_deleted, since=THIRD),
+    "coded": Case(5760, storage.prepare_coded, storage.resume_coded, since=THIRD),
+    "objects": Case(5696, storage.prepare_objects, storage.resume_objects, since=THIRD),
+    "borrowed": Case(5568, storage.prepare_borrowed, storage.resume_borrowed, since=THIRD),
+    "rights": Case(5504, tenants.prepare_rights, tenants.resume_rights, since=THIRD),
     # Added jobs listen above the first job's ports, so this one has twice the room.
-    "jobs": Case(5120, tenants.prepare_jobs, tenants.resume_jobs, since=(0, 4, 0)),
+    "jobs": Case(5120, tenants.prepare_jobs, tenants.resume_jobs, since=THIRD),
 }

@@ -7,11 +7,15 @@ use crate::command::WEIR;
 
 const STORED: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../../../checks/released");
 
-/// The changelog's headings name them, so none can be made without its clusters.
+/// It has no number, but it is deployed.
+const FIRST_OF_THIRD_VERSION: &str = "2c403a07";
+
+/// The changelog's headings name the others, so none can be made without its clusters.
 fn releases() -> Vec<String> {
     let changelog = std::fs::read_to_string(format!("{STORED}/../../CHANGELOG.md")).unwrap();
     let headings = changelog.lines().filter_map(|line| line.strip_prefix("## "));
-    let releases = Vec::from_iter(headings.filter(|heading| *heading != "Unreleased").map(String::from));
+    let numbered = headings.filter(|heading| *heading != "Unreleased");
+    let releases = Vec::from_iter([FIRST_OF_THIRD_VERSION].into_iter().chain(numbered).map(String::from));
     assert_eq!(releases.last().unwrap(), "0.1.0");
     releases
 }
