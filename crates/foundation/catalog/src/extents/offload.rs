@@ -81,6 +81,15 @@ impl Extents {
         self.offloads.objects.contains_key(&extent)
     }
 
+    #[cfg(test)]
+    pub(crate) fn pretend_offloaded(&mut self, extent: ExtentId) {
+        self.offloads.objects.insert(extent, ExtentId(u64::MAX));
+    }
+
+    pub(crate) fn has_offloaded_any(&self) -> bool {
+        self.offloads.bytes > 0
+    }
+
     /// The object that `extent` has moved to.
     pub fn object_of(&self, extent: ExtentId) -> Option<ExtentId> {
         self.offloads.objects.get(&extent).copied()

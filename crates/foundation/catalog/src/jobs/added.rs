@@ -9,6 +9,7 @@ use serde::{Deserialize, Serialize};
 use weir_runtime::faults::reached;
 use weir_runtime::version::ClusterVersion;
 
+use super::budget::Readings;
 use super::{JobId, JobSettings, JobSlot, JobUsage, Phase, PlannedJob};
 use crate::job::{Epoch, Generation, JobRelease, Program};
 use crate::log::{DeclareInputs, InputRefusal};
@@ -35,6 +36,8 @@ pub(crate) struct Added {
     /// What its input had lost when it stopped without a checkpoint, if that was below cluster version 4.
     #[serde(default)]
     pub losses: Option<u64>,
+    #[serde(default, skip_serializing_if = "Readings::is_blank")]
+    pub readings: Readings,
 }
 
 /// Why a job was not added, changed or removed.
@@ -155,9 +158,7 @@ impl JobCommand for ChangeJob {
         catalog.plan_job(job_id, PlannedJob { settings, phase, ..before })?;
         if is_resumed {
             reached("stopped-job-resumes");
-            catalog.jobs[job_id].job.set_closing(false);
-            catalog.jobs[job_id].added.losses = None;
-            catalog.log.hold_inputs_anew(job_id);
+            catalog.resume(job_id);
         }
         if is_resumed || needs_restart {
             catalog.restart_job(job_id, "the job's settings were changed".to_owned());
@@ -341,6 +342,9 @@ pub struct ListedJob {
     pub coordinator: Option<crate::sessions::Session>,
     /// How many savepoints it has.
     pub savepoints: usize,
+    /// Whether it was stopped for want of room, and resumes by itself once there is some.
+    #[serde(default)]
+    pub awaits_room: bool,
 }
 
 impl Query for ListJobs {
@@ -358,6 +362,7 @@ impl Query for ListJobs {
                 covers_ms: crate::job::ReadDiary.answer_in(id, catalog).covers_ms,
                 coordinator: crate::job::CurrentCoordinator.answer_in(id, catalog),
                 savepoints: crate::job::ListSavepoints.answer_in(id, catalog).len(),
+                awaits_room: slot.added.readings.awaited_room.is_some(),
             }
         };
         catalog.schemas().into_iter().map(list).collect()

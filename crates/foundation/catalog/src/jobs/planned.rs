@@ -67,7 +67,7 @@ pub enum Phase {
     Draft { since_ms: u64 },
     /// It runs.
     Running,
-    /// It is beyond its budget, and commits what it has decided.
+    /// It is beyond its budget or the disks' room, and commits what it has decided.
     Stopping { since_ms: u64, cause: String },
     /// It has no processes, and holds no records back from retention.
     Stopped { cause: String },

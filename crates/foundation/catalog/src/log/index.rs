@@ -247,7 +247,7 @@ impl Entry {
     }
 
     /// Takes its records to be of one size.
-    fn bytes_between(&self, from: i64, to: i64) -> u64 {
+    pub(super) fn bytes_between(&self, from: i64, to: i64) -> u64 {
         let count = |from: i64, to: i64| to.saturating_sub(from).max(0) as u128;
         let within = count(from.max(self.base_offset), to.min(self.next_offset));
         (u128::from(self.bytes) * within).div_ceil(count(self.base_offset, self.next_offset).max(1)) as u64

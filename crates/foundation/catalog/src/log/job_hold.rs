@@ -4,6 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use serde::{Deserialize, Serialize};
 
+use super::index::Partition;
 use super::{Log, PartitionId, Topic};
 use crate::job::Generation;
 use crate::jobs::JobId;
@@ -56,7 +57,7 @@ impl Log {
     /// Notes what the topics of an added job that stops have lost so far.
     pub(crate) fn note_held_inputs(&mut self, job_id: JobId) {
         for (name, _) in self.layout.rules.inputs_of(job_id) {
-            let now = self.losses_of(name);
+            let now = self.losses_of(job_id, name);
             self.held_inputs.entry(job_id).or_default().entry(name.clone()).or_insert(now);
         }
     }
@@ -82,7 +83,7 @@ impl Log {
     }
 
     /// The jobs that read `topic`, are about to, or may yet go back to a program that does.
-    fn jobs_fed_by(&self, topic: &str) -> impl Iterator<Item = JobId> {
+    pub(super) fn jobs_fed_by(&self, topic: &str) -> impl Iterator<Item = JobId> {
         let is_held = |topic: &Topic| topic.ids().take(1).any(|first| self.groups.has_offset(JOB_HOLD, first));
         let feeds_first = self.layout.rules.is_input(topic)
             || self.promised_topics.contains(topic)
@@ -120,50 +121,44 @@ impl Log {
             .fold(0, u64::saturating_add)
     }
 
-    /// About how many bytes the log keeps past their retention for an added job, in its topics and in all others.
-    ///
-    /// A topic that would be compacted but for added jobs counts whole.
-    pub(crate) fn expired_bytes_held_by(&self, job_id: JobId) -> u64 {
+    /// For each partition of one of its topics, the offset from which an added job's hold keeps the records.
+    pub(super) fn offsets_held_by(&self, job_id: JobId, name: &str) -> Vec<(PartitionId, i64)> {
+        let Some(topic) = self.layout.topics.get(name) else { return Vec::new() };
         let offsets = BTreeMap::from_iter(self.groups.offsets_of(&job_id.hold()));
-        let promised = self.promised_to_added.get(&job_id);
-        let (mut own_bytes, mut shared) = (0, Vec::new());
-        for (name, _) in self.layout.rules.inputs_of(job_id) {
-            let Some(topic) = self.layout.topics.get(name) else { continue };
-            if topic.config.compacts() && !self.jobs_fed_by(name).any(|id| id == JobId::FIRST) {
-                own_bytes += self.bytes_of(name);
-                continue;
-            }
-            let is_promised = promised.is_some_and(|topics| topics.contains(name));
-            for (number, id) in topic.ids().enumerate() {
-                let partition = &self.partitions[id.0 as usize];
-                let offset = offsets.get(&id).copied().filter(|&offset| offset >= 0);
-                let whole = (is_promised || offset.is_none()).then(|| partition.bounds.earliest());
-                let held = offset.into_iter().chain(whole).min().unwrap_or(0).max(partition.bounds.origin);
-                let (from, expired) = (held.max(partition.bounds.start), self.end_of_expired(name, number, id));
-                own_bytes += if from < expired { partition.bytes_between(from, expired) } else { 0 };
-                shared.extend(topic.config.age_ms().is_none().then_some((id, held)));
-            }
-        }
-        own_bytes.saturating_add(self.expired_bytes_behind(&shared))
+        let is_promised = self.promised_to_added.get(&job_id).is_some_and(|topics| topics.contains(name));
+        let held = |id: PartitionId| {
+            let bounds = self.partitions[id.0 as usize].bounds;
+            let offset = offsets.get(&id).copied().filter(|&offset| offset >= 0);
+            let whole = (is_promised || offset.is_none()).then(|| bounds.earliest());
+            (id, offset.into_iter().chain(whole).min().unwrap_or(0).max(bounds.origin))
+        };
+        topic.ids().map(held).collect()
+    }
+
+    /// Whether the log still has every record that it held for an added job when that stopped.
+    pub(crate) fn has_kept_inputs_of(&self, job_id: JobId) -> bool {
+        self.held_inputs.get(&job_id).into_iter().flatten().all(|(name, before)| {
+            let ids = self.layout.topics.get(name).into_iter().flat_map(Topic::ids);
+            ids.enumerate().all(|(number, id)| {
+                let (before, now) = (before.get(number).copied().unwrap_or_default(), &self.partitions[id.0 as usize]);
+                now.bounds.start <= before.needed.max(before.start) && !before.lacks_compacted(now)
+            })
+        })
     }
 
     /// A number that changes whenever records of a job's topics expire, are deleted, or are compacted.
     pub(crate) fn losses_of_input(&self, job_id: JobId) -> u64 {
-        let losses = self.layout.rules.inputs_of(job_id).flat_map(|(name, _)| self.losses_of(name));
+        let losses = self.layout.rules.inputs_of(job_id).flat_map(|(name, _)| self.losses_of(job_id, name));
         losses.flat_map(|it| [it.start as u64, it.compactions]).fold(0, u64::wrapping_add)
     }
 
-    /// Those of each partition of a topic.
-    fn losses_of(&self, topic: &str) -> Vec<Losses> {
-        let ids = self.layout.topics.get(topic).into_iter().flat_map(Topic::ids);
-        let partitions = ids.map(|id| &self.partitions[id.0 as usize]);
-        partitions.map(|it| Losses { start: it.bounds.start, compactions: it.segments.compactions }).collect()
-    }
-
-    /// About how many bytes one copy of a topic's records takes.
-    pub(crate) fn bytes_of(&self, topic: &str) -> u64 {
-        let ids = self.layout.topics.get(topic).into_iter().flat_map(Topic::ids);
-        ids.map(|id| &self.partitions[id.0 as usize]).map(|it| it.bytes_between(it.bounds.start, it.bounds.end)).sum()
+    /// Those of each partition of one of its topics.
+    fn losses_of(&self, job_id: JobId, topic: &str) -> Vec<Losses> {
+        let losses = |(id, needed): (PartitionId, i64)| {
+            let Partition { bounds, segments, .. } = &self.partitions[id.0 as usize];
+            Losses { start: bounds.start, compactions: segments.compactions, needed }
+        };
+        self.offsets_held_by(job_id, topic).into_iter().map(losses).collect()
     }
 
     fn partitions_of(&self, topics: &BTreeSet<String>) -> impl Iterator<Item = PartitionId> {
@@ -205,6 +200,15 @@ pub(super) struct Losses {
     /// The records before this offset have expired.
     start: i64,
     compactions: u64,
+    /// The job's hold kept the records from this offset on.
+    needed: i64,
+}
+
+impl Losses {
+    /// Whether compaction may since have removed one of those.
+    fn lacks_compacted(self, now: &Partition) -> bool {
+        now.segments.compactions > self.compactions && now.segments.sifted_end() > self.needed
+    }
 }
 
 /// One partition of a topic that the log has stopped holding for a job. One that was added later began at 0.
@@ -212,7 +216,7 @@ pub(super) struct Losses {
 pub struct HeldPartition {
     /// Where it began when the job stopped.
     pub start: i64,
-    /// Whether it has been compacted since.
+    /// Whether records that the job still needed may have been compacted away since.
     pub is_compacted: bool,
 }
 
@@ -228,9 +232,13 @@ impl JobQuery for ReadHeldInputs {
 
     fn answer_for(&self, job_id: JobId, Catalog { log, .. }: &Catalog) -> Self::Reply {
         let compare = |(topic, before): (&String, &Vec<Losses>)| {
-            let partitions = log.losses_of(topic).into_iter().enumerate().map(|(number, now)| {
-                let Losses { start, compactions } = before.get(number).copied().unwrap_or_default();
-                HeldPartition { start, is_compacted: now.compactions > compactions }
+            let ids = log.layout.topics.get(topic).into_iter().flat_map(Topic::ids);
+            let partitions = ids.enumerate().map(|(number, id)| {
+                let before = before.get(number).copied().unwrap_or_default();
+                HeldPartition {
+                    start: before.start,
+                    is_compacted: before.lacks_compacted(&log.partitions[id.0 as usize]),
+                }
             });
             (topic.clone(), partitions.collect())
         };

@@ -17,6 +17,7 @@ mod gaps;
 mod groups;
 mod holds;
 mod index;
+mod job_bytes;
 mod job_hold;
 mod lateness;
 mod layout;

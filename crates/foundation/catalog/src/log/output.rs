@@ -74,7 +74,11 @@ fn why_not_made(refusal: TopicRefusal) -> String {
 
 impl Output {
     pub fn references(&self) -> impl Iterator<Item = ExtentId> {
-        self.prepared.values().flatten().map(|chunk| chunk.span.extent)
+        self.prepared_spans().map(|span| span.extent)
+    }
+
+    pub fn prepared_spans(&self) -> impl Iterator<Item = Span> {
+        self.prepared.values().flatten().map(|chunk| chunk.span)
     }
 
     /// Before cluster version 4, a job without any sink may still list those that it once had.

@@ -374,6 +374,17 @@ impl Log {
         first.zip(old().next_back()).map_or(0, |(first, last)| last.bytes_written - first.bytes_written)
     }
 
+    /// The size of the extents on the stores that would go now, were it not for these `held` offsets or any lower ones.
+    pub(super) fn expired_extents_behind(&self, held: &[(PartitionId, i64)], extents: &Extents) -> u64 {
+        let old = Vec::from_iter(self.history.marks.iter().filter(|mark| self.is_old(mark)));
+        let passed = old.iter().take_while(|mark| held.iter().all(|&(id, offset)| offset >= mark.end_of(id))).count();
+        let (passed, Some(last)) = (&old[..passed], old[passed..].last()) else { return 0 };
+        let after = passed.last().map_or(self.history.releasing.unwrap_or_default().0, |mark| mark.command_index);
+        let oldest = self.history.last_writes.iter().take(SEARCHED_EXTENTS);
+        let kept = oldest.filter(|(_, it)| after < it.command_index && it.command_index <= last.command_index);
+        kept.filter(|(id, _)| !extents.is_offloaded(**id)).map(|(id, _)| extents.confirmed_bytes(*id)).sum()
+    }
+
     /// Where `partition` ended at the newest mark that is old enough to go.
     pub(super) fn end_of_old(&self, partition: PartitionId) -> Option<i64> {
         self.history.marks.iter().rfind(|mark| self.is_old(mark)).map(|mark| mark.end_of(partition))

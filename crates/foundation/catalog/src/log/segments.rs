@@ -63,6 +63,11 @@ impl Segments {
         self.sifted_end.max(self.clean_end)
     }
 
+    /// The records that are old enough to be compacted, and have not been.
+    pub fn due_range(&self) -> std::ops::Range<i64> {
+        self.clean_end..self.compaction_end()
+    }
+
     fn compaction_end(&self) -> i64 {
         self.ripe_end.max(self.clean_end)
     }

@@ -59,7 +59,7 @@ pub enum JobState {
     Running,
     /// It should commit and does not, or one of its views fails.
     Failing,
-    /// It has outgrown its budget.
+    /// It has outgrown its budget, or the room on the disks.
     Stopped,
     /// It is about to be deleted.
     Removing,
@@ -110,7 +110,12 @@ fn judge(job: &ListedJob, report: Option<&JobReport>, lag: Option<Duration>) -> 
     };
     match (&job.planned.phase, problem) {
         (Phase::Stopping { cause, .. } | Phase::Stopped { cause }, _) => {
-            let advice = format!("Make room or raise its budget, and start it with `weir job set {name}`");
+            let advice = match job.awaits_room {
+                true => {
+                    "It starts again by itself once the disks have room, unless it has lost records by then".to_owned()
+                }
+                false => format!("Make room or raise its budget, and start it with `weir job set {name}`"),
+            };
             (JobState::Stopped, format!("It has stopped, since {cause}. Its input now expires unread. {advice}."))
         }
         (Phase::Removing, problem) => {
