@@ -6,7 +6,7 @@ use std::time::Duration;
 use anyhow::{Context, Result, ensure};
 use serde::{Deserialize, Serialize};
 use weir_catalog::intents::Intent;
-use weir_catalog::jobs::{ChangeJob, DraftJob, JobSettings, ListJobs, Refusal, RemoveJob};
+use weir_catalog::jobs::{ChangeJob, DraftJob, JobId, JobSettings, ListJobs, Phase, Refusal, RemoveJob};
 use weir_catalog::plan::{Plan, ReadPlan};
 use weir_runtime::version::ClusterVersion;
 
@@ -74,7 +74,20 @@ pub async fn add(site: &Site, intent: Option<Intent>, Add { name, program, optio
     };
     let draft = draft.await.context("nothing was changed")?;
     let drafted = site.for_operator(intent, async |meta| meta.execute(draft).await.context("nothing was changed"));
-    crate::job::upgrade(site.job(drafted.await?), intent, program).await
+    let id = drafted.await?;
+    let outcome = crate::job::upgrade(site.job(id), intent, program).await;
+    // Should this fail too, the draft expires.
+    _ = withdraw_draft(site, id).await;
+    outcome
+}
+
+/// Frees the ports and the name of a job whose first program was not accepted.
+async fn withdraw_draft(site: &Site, id: JobId) -> Result<()> {
+    if query(site, ReadPlan).await?.jobs.get(&id).is_some_and(|job| matches!(job.phase, Phase::Draft { .. })) {
+        let remove = async |meta: &weir_meta::Meta| meta.execute(RemoveJob { abandons_output: false }).await;
+        site.in_session(async |meta| Ok(meta.in_job(id, remove).await.unwrap_or(Ok(()))?)).await?;
+    }
+    Ok(())
 }
 
 /// Two jobs would share one group in Kafka, or one set of tables in PostgreSQL.

@@ -24,9 +24,9 @@ use weir_catalog::job::{
     JobRelease, LatestCheckpoint, ListSavepoints, ReadStaging, Refusal, ReleaseId, Staging,
 };
 pub use weir_catalog::job::{Program, Release, Savepoint};
-use weir_catalog::jobs::{CanRead, JobId};
+use weir_catalog::jobs::{CanRead, JobId, Phase};
 use weir_catalog::ledger::Head;
-use weir_catalog::plan::ReadPlan;
+use weir_catalog::plan::{PlanRevision, ReadPlan};
 use weir_catalog::sessions::ListSessions;
 use weir_catalog::settings::Settings;
 use weir_catalog::versions::ListBuilds;
@@ -131,9 +131,23 @@ pub async fn upgrade(
     {
         return Ok(Upgraded { awaits_import: true, ..upgraded });
     }
-    let first_epoch = site.host.timeout(PATIENCE, first_checkpoint(site, release, &program)).await;
-    upgraded.first_epoch = first_epoch.ok().transpose()?;
+    tokio::select! {
+        biased;
+        epoch = site.host.timeout(PATIENCE, first_checkpoint(site, release, &program)) => {
+            upgraded.first_epoch = epoch.ok().transpose()?;
+        }
+        Ok(()) = until_stopped(site) => {}
+    }
     Ok(upgraded)
+}
+
+/// Waits until an added job has stopped for its budget, or for want of room.
+async fn until_stopped(site: JobSite<'_>) -> Result<()> {
+    let mut revision = site.ask(PlanRevision).await?;
+    while !site.ask(ReadPlan).await?.jobs.get(&site.id).is_some_and(|it| matches!(it.phase, Phase::Stopped { .. })) {
+        revision = site.watch(PlanRevision, &revision).await?;
+    }
+    Ok(())
 }
 
 /// Waits for a checkpoint of the staged upgrade that has this `digest`. Gives a visible epoch if it has switched by then,

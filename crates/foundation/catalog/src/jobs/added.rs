@@ -10,6 +10,7 @@ use weir_runtime::faults::reached;
 use weir_runtime::version::ClusterVersion;
 
 use super::budget::Readings;
+use super::spell::Spell;
 use super::{JobId, JobSettings, JobSlot, JobUsage, Phase, PlannedJob};
 use crate::job::{Epoch, Generation, JobRelease, Program};
 use crate::log::{DeclareInputs, InputRefusal};
@@ -38,6 +39,9 @@ pub(crate) struct Added {
     pub losses: Option<u64>,
     #[serde(default, skip_serializing_if = "Readings::is_blank")]
     pub readings: Readings,
+    /// It [lacks a stand-in](PlannedJob::lacks_stand_in).
+    #[serde(default, skip_serializing_if = "Spell::is_over")]
+    pub exposed: Spell,
 }
 
 /// Why a job was not added, changed or removed.
@@ -302,10 +306,14 @@ impl Catalog {
 }
 
 pub(crate) fn handle_event(catalog: &mut Catalog, event: Event, context: &Context) {
-    for job_id in Vec::from_iter(catalog.plan.jobs.keys().copied().filter(|_| event == Event::Tick)) {
+    if event != Event::Tick {
+        return;
+    }
+    for job_id in Vec::from_iter(catalog.plan.jobs.keys().copied()) {
         catalog.keep_to_budget(job_id, context);
         catalog.finish_winding_down(job_id, context);
     }
+    catalog.replace_lost_processes(context.running_ms);
 }
 
 /// An added job, as the ledger's readers know it.

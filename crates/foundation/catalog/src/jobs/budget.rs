@@ -14,6 +14,7 @@ use serde::{Deserialize, Serialize};
 use weir_runtime::faults::reached;
 use weir_runtime::version::ClusterVersion;
 
+use super::spell::Spell;
 use super::{JobId, JobSlot, Phase};
 use crate::log::OUTPUT_SINK;
 use crate::{Catalog, Context};
@@ -61,18 +62,6 @@ pub(crate) struct Readings {
     has_room_again: Spell,
 }
 
-/// Since when every tick has found something to be so.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
-struct Spell(Option<u64>);
-
-impl Spell {
-    /// Takes a reading, and says whether the spell has lasted `least_ms`.
-    fn lasts(&mut self, is_so: bool, now_ms: u64, least_ms: u64) -> bool {
-        self.0 = is_so.then(|| self.0.unwrap_or(now_ms));
-        self.0.is_some_and(|since_ms| now_ms.saturating_sub(since_ms) >= least_ms)
-    }
-}
-
 /// What a job has to stop for.
 #[derive(Clone, Copy)]
 enum Limit {
@@ -87,7 +76,7 @@ impl Readings {
 
     fn take(&mut self, usage: JobUsage, budget: u64, room: u64, now_ms: u64) -> Option<Limit> {
         let total = usage.total();
-        if self.short_of_room.0.is_none() {
+        if self.short_of_room.is_over() {
             self.first_short_bytes = if total > room { total } else { 0 };
         }
         let is_short = self.short_of_room.lasts(total > room, now_ms, GRACE_MS);

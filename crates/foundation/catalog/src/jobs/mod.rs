@@ -10,6 +10,7 @@
 mod added;
 mod budget;
 mod planned;
+mod spell;
 
 use std::collections::BTreeMap;
 use std::fmt;

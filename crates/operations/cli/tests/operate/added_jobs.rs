@@ -286,3 +286,12 @@ fn a_source_that_an_upgrade_adds_just_before_the_job_stops_skips_nothing_in_sile
     site.answers("SELECT n FROM big.noted", "1");
     assert_eq!(site.ask("SELECT sum(next_offset - first_offset) FROM big.log_gaps WHERE topic = 'notes'"), "8000");
 }
+
+#[test]
+fn a_job_that_is_refused_keeps_no_ports() {
+    let mut site = shop();
+    site.run("echo 'CREATE SOURC a' > typo.sql");
+    for name in ["a", "b", "c"] {
+        site.refuses(&format!("job add {name} --job typo.sql --workers 100"), "SOURC");
+    }
+}

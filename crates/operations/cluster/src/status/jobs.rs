@@ -13,6 +13,8 @@ use super::{PROBE_PATIENCE, printable};
 use crate::Config;
 use crate::overview::{PROMISED_INTERVALS, show_duration};
 
+const MORE_PORTS: &str = "Add a machine, or give another job fewer workers";
+
 /// A job beside the first.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct JobStatus {
@@ -104,7 +106,9 @@ impl JobStatus {
 
 fn judge(job: &ListedJob, report: Option<&JobReport>, lag: Option<Duration>) -> (JobState, String) {
     let name = &job.planned.name;
+    let (placed, wanted) = (job.planned.placed_workers(), job.planned.settings.workers);
     let problem = match report {
+        _ if placed == 0 => Some(format!("its machines have no free ports for it. {MORE_PORTS}")),
         Some(report) => report.problem.as_deref().map(printable),
         None => Some(format!("no coordinator leads it. If this lasts, see logs/job.{name}.coordinator.log")),
     };
@@ -131,7 +135,9 @@ fn judge(job: &ListedJob, report: Option<&JobReport>, lag: Option<Duration>) -> 
             let fails = views.iter().any(|view| matches!(view.cause, weir_engine::report::Stoppage::Failed(_)));
             let late = lag.filter(|lag| *lag > job.planned.settings.interval * PROMISED_INTERVALS);
             let pace = late.map_or("It is on time.".to_owned(), |lag| format!("It is {} behind.", show_duration(lag)));
-            let sentences = [pace].into_iter().chain(super::views::stopped_views(views));
+            let cramped = (placed < wanted)
+                .then(|| format!("Its machines have ports for only {placed} of its {wanted} workers. {MORE_PORTS}."));
+            let sentences = [pace].into_iter().chain(cramped).chain(super::views::stopped_views(views));
             (if fails { JobState::Failing } else { JobState::Running }, Vec::from_iter(sentences).join(" "))
         }
     }

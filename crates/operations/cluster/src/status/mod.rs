@@ -120,6 +120,9 @@ pub struct Status {
     /// Whether the next loss could take the last broker, ledger node, coordinator or worker, since the others are down.
     #[serde(skip)]
     pub(crate) lacks_stand_in: bool,
+    /// The added jobs of which the next loss could take the last coordinator or worker.
+    #[serde(skip)]
+    pub(crate) exposed_jobs: Vec<String>,
     #[serde(skip)]
     pub(crate) diary: Diary,
     /// When it was gathered, in milliseconds since 1970. Like the diary, it goes by the voters' clocks if they answer.
@@ -272,6 +275,7 @@ impl Status {
             status.examine_stores(&catalog.stores);
             status.examine_zones(config, catalog);
             status.lacks_stand_in = whole::lacks_stand_in(config, catalog);
+            status.exposed_jobs = whole::exposed_jobs(catalog);
             status.refusals = catalog.refusals.clone();
             status.duplicates = catalog.duplicates.clone();
             status.problems.extend(input::recent_refusals(&catalog.refusals));

@@ -54,6 +54,9 @@ impl fmt::Display for Status {
             [] => write!(out, "\nThe cluster is not whole.")?,
             names => write!(out, "\nThe cluster is not whole: {} never started.", names.join(", "))?,
         }
+        for job in &self.exposed_jobs {
+            write!(out, "\nOne more loss could take the last coordinator or worker of the job `{job}`.")?;
+        }
         self.problems.iter().try_for_each(|problem| write!(out, "\n{problem}"))
     }
 }

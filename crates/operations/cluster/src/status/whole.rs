@@ -14,13 +14,14 @@ const ZONES_OF_A_WRITE: usize = 3;
 
 impl Status {
     /// Whether every machine has started, every file has all its copies, every voter may vote, no disk fails, the shape
-    /// survives what its size promises, and writes, readers and the job could do without any one zone.
+    /// survives what its size promises, and writes, readers and every job could do without any one zone.
     pub fn is_whole(&self) -> bool {
         // Until it is founded, a cluster misses nothing, and survives nothing.
         self.survives.is_some()
             && self.unstarted_machines().is_empty()
             && self.misses_nothing()
             && !self.lacks_stand_in
+            && self.exposed_jobs.is_empty()
             && self.store_zones.keys().all(|zone| self.can_write_without(zone))
     }
 
@@ -73,6 +74,13 @@ pub(super) fn lacks_stand_in(config: &Config, catalog: &Catalog) -> bool {
         }
         wanted.len() >= 2 && running.len() < 2
     })
+}
+
+/// The same for each added job. Only its machines count, since a job whose processes crash is no fault of the cluster.
+pub(super) fn exposed_jobs(catalog: &Catalog) -> Vec<String> {
+    let is_up = |machine: &str| catalog.sessions.iter().any(|it| it.is_up && it.node.machine == machine);
+    let exposed = catalog.plan.jobs.values().filter(|job| job.lacks_stand_in(&catalog.plan.wanted, is_up));
+    exposed.map(|job| job.name.clone()).collect()
 }
 
 #[cfg(test)]

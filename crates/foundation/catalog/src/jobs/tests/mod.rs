@@ -105,4 +105,5 @@ fn a_restore_fences_every_job_and_gives_out_no_id_of_the_lost_history() {
 
 mod added;
 mod budget;
+mod places;
 mod topics;
