@@ -326,6 +326,7 @@ commands! {
     jobs::DraftJob = 1100 since 3,
     jobs::ChangeJob = 1101 since 3,
     jobs::RemoveJob = 1102 since 3,
+    log::AllowRepeats = 1260 since 4,
 
     // Objects.
     extents::AllocateObject = 47,

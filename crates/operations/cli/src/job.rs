@@ -76,7 +76,10 @@ impl Upgrade {
                 first_epoch.take().is_some(),
                 "the upgrade is staged, but the job has completed no checkpoint since: see `weir status`"
             );
-            say!("The old views serve until the new ones are whole. Until then, `weir upgrade --cancel` goes back.")?;
+            let name = self.target.added().map(|job| format!(" --name {job}")).unwrap_or_default();
+            say!(
+                "The old views serve until the new ones are whole. Until then, `weir upgrade --cancel{name}` goes back."
+            )?;
             if self.detach {
                 return Ok(());
             }

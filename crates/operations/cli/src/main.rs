@@ -146,9 +146,20 @@ fn main() -> ExitCode {
     let outcome = if init::is_first_process() { init::run() } else { run(command).map(|()| ExitCode::SUCCESS) };
     weir::logs::flush();
     outcome.unwrap_or_else(|error| {
-        weir::logs::tell_of_failure(&error);
+        let advised = added_job(&matches).map(|job| weir_cluster::advice::for_job(&format!("{error:#}"), job));
+        weir::logs::tell_of_failure(&advised.map_or(error, anyhow::Error::msg));
         ExitCode::FAILURE
     })
+}
+
+/// The job that a command is for, unless that is the first.
+fn added_job(matches: &clap::ArgMatches) -> Option<&str> {
+    match matches.subcommand() {
+        Some((_, inner)) => added_job(inner),
+        None => {
+            Some(matches.try_get_one::<String>("job_name").ok()??.as_str()).filter(|it| *it != weir_console::FIRST_JOB)
+        }
+    }
 }
 
 fn run(command: Command) -> anyhow::Result<()> {

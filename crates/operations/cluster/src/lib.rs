@@ -17,6 +17,7 @@
 //! It needs Linux, for `/proc` and for children that die with their parent.
 
 pub mod added_jobs;
+pub mod advice;
 pub mod backups;
 pub mod bucket;
 pub mod changes;

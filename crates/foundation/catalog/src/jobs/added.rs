@@ -78,7 +78,7 @@ pub enum Refusal {
     Stopped,
     #[error("the job is being removed")]
     Removing,
-    #[error("the named epoch `{0}` needs the job's tables: drop it with `weir epoch drop --name` first")]
+    #[error("the named epoch `{0}` needs the job's tables: drop it first, with `weir epoch drop` and its `--name`")]
     NamedEpoch(String),
     #[error(transparent)]
     Input(#[from] InputRefusal),
@@ -242,7 +242,7 @@ impl Catalog {
             program.answer_for(job_id, self)?;
         }
         let Some(planned) = self.plan.jobs.get(&job_id) else { return Ok(()) };
-        self.log.add_reader(job_id, &program.0);
+        self.log.add_reader(job_id, &program.0, self.plan.version);
         if matches!(planned.phase, Phase::Draft { .. }) {
             self.set_phase(job_id, Phase::Running);
         }
@@ -286,7 +286,7 @@ impl Catalog {
         if slot.decided_epoch() > Epoch(0) {
             self.jobs.removed.insert(planned.name, slot.decided_epoch());
         }
-        self.log.forget_reader(job_id);
+        self.log.forget_reader(job_id, self.plan.version);
         self.release_unwritten_topics();
         self.retire_all(slot.references());
         self.revise_plan();

@@ -23,6 +23,7 @@ impl Command for CountDuplicates {
     type Reply = ();
 
     fn apply(self, Catalog { log, .. }: &mut Catalog, _: &Context) {
+        self.0.iter().filter(|(_, seen)| seen.let_through > 0).for_each(|(topic, _)| log.allow_repeats(topic));
         for (topic, seen) in self.0.into_iter().filter(|(topic, _)| log.layout.topics.contains_key(topic)) {
             let known = log.duplicates.entry(topic).or_default();
             known.refused = known.refused.saturating_add(seen.refused);

@@ -3,6 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use serde::{Deserialize, Serialize};
+use weir_runtime::version::ClusterVersion;
 
 use super::index::Partition;
 use super::{Log, PartitionId, Topic};
@@ -75,11 +76,11 @@ impl Log {
         self.promise_to_job(job_id, self.layout.rules.inputs_of(job_id).map(|(name, _)| name.clone()).collect());
     }
 
-    pub(crate) fn forget_reader(&mut self, job_id: JobId) {
+    pub(crate) fn forget_reader(&mut self, job_id: JobId, version: ClusterVersion) {
         self.lift_hold(job_id);
         self.lifted.remove(&job_id);
         self.held_inputs.remove(&job_id);
-        self.change_rules(|rules| rules.replace_inputs(job_id, BTreeMap::new()));
+        self.change_rules(|rules| rules.replace_inputs(job_id, BTreeMap::new(), version));
     }
 
     /// The jobs that read `topic`, are about to, or may yet go back to a program that does.

@@ -81,7 +81,8 @@ pub(crate) use retention::LastWrite;
 pub use retention::Retention;
 pub use rosters::{Applicant, ListRosters, ReadRosters, Roster, RosterMember, RosterOutcome, RosterPhase, StoreRoster};
 pub use rules::{
-    CountRefusals, DeclareInputs, Hazard, InputRefusal, ListRefusals, Refusals, Rules, Ruling, TIMESTAMP_AFTER_MAX_MS,
+    AllowRepeats, CountRefusals, DeclareInputs, Hazard, InputRefusal, ListRefusals, Refusals, Rules, Ruling,
+    TIMESTAMP_AFTER_MAX_MS,
 };
 pub use segments::{
     CompactedEnds, Compaction, CountCompactions, DueCopies, DueRewrites, FULL_SEGMENT_BYTES, LEAST_SETTLED_BYTES,

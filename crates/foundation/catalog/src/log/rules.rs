@@ -8,6 +8,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use serde::{Deserialize, Serialize};
+use weir_runtime::version::ClusterVersion;
 
 use super::{Log, TopicConfig};
 use crate::job::{JobRelease, ReleaseId};
@@ -54,6 +55,16 @@ struct TopicRules {
     /// Whether a job has asked that it be kept for ever.
     #[serde(default)]
     is_lasting: bool,
+    /// Whether it has taken no repeat since its last job left, which tolerated none. It is new in cluster version 4.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    is_still_strict: bool,
+}
+
+impl TopicRules {
+    /// What each job that reads it tolerates.
+    fn readers(&self) -> impl Iterator<Item = &BTreeSet<Hazard>> {
+        self.job_tolerates.iter().chain(self.added_tolerate.values())
+    }
 }
 
 /// What a topic does about a [`Hazard`].
@@ -97,20 +108,33 @@ impl Rules {
         })
     }
 
-    pub(super) fn replace_inputs(&mut self, job_id: JobId, mut inputs: BTreeMap<String, BTreeSet<Hazard>>) {
+    pub(super) fn replace_inputs(
+        &mut self,
+        job_id: JobId,
+        mut inputs: BTreeMap<String, BTreeSet<Hazard>>,
+        version: ClusterVersion,
+    ) {
         inputs.keys().for_each(|name| _ = self.by_topic.entry(name.clone()).or_default());
         for (name, topic) in &mut self.by_topic {
+            let was_strict = topic.is_still_strict || topic.readers().any(|it| !it.contains(&Hazard::Repeats));
             match (job_id, inputs.remove(name)) {
                 (JobId::FIRST, tolerated) => topic.job_tolerates = tolerated,
                 (_, Some(tolerated)) => _ = topic.added_tolerate.insert(job_id, tolerated),
                 (_, None) => _ = topic.added_tolerate.remove(&job_id),
             }
+            topic.is_still_strict = was_strict && topic.readers().next().is_none() && version >= ClusterVersion::FOURTH;
         }
         self.by_topic.retain(|_, topic| *topic != TopicRules::default());
     }
 
     pub(super) fn added_readers(&self, topic: &str) -> impl Iterator<Item = JobId> + use<'_> {
         self.by_topic.get(topic).into_iter().flat_map(|rules| rules.added_tolerate.keys().copied())
+    }
+
+    /// Whether a job that tolerates no repeats can still be added to `topic`. A broker [ends](AllowRepeats) that
+    /// before it stores what may be one.
+    pub fn is_still_strict(&self, topic: &str) -> bool {
+        self.by_topic.get(topic).is_some_and(|rules| rules.is_still_strict)
     }
 
     /// Whether the first job reads `topic`.
@@ -192,7 +216,7 @@ impl Log {
             let tightens =
                 |hazard| has_producers && !tolerated.contains(&hazard) && rules.on(name, hazard) != Ruling::Refused;
             let is_lasting = rules.by_topic.get(name).is_some_and(|it| it.is_lasting);
-            if tightens(Hazard::Repeats) {
+            if tightens(Hazard::Repeats) && !rules.is_still_strict(name) {
                 return Err(InputRefusal::Repeats(name.clone()));
             } else if tightens(Hazard::FutureTimestamps) {
                 return Err(InputRefusal::FutureTimestamps(name.clone()));
@@ -204,9 +228,18 @@ impl Log {
     }
 
     /// Has the topics follow what an added job's next program needs.
-    pub(crate) fn add_reader(&mut self, job_id: JobId, inputs: &DeclareInputs) {
+    pub(crate) fn add_reader(&mut self, job_id: JobId, inputs: &DeclareInputs, version: ClusterVersion) {
         let guarded = inputs.keeping_guards_of(job_id, &self.layout.rules);
-        self.change_rules(|rules| rules.replace_inputs(job_id, guarded.topics));
+        self.change_rules(|rules| rules.replace_inputs(job_id, guarded.topics, version));
+    }
+
+    pub(super) fn allow_repeats(&mut self, topic: &str) {
+        if self.layout.rules.is_still_strict(topic) {
+            self.change_rules(|rules| {
+                rules.by_topic.entry(topic.to_owned()).or_default().is_still_strict = false;
+                rules.by_topic.retain(|_, topic| *topic != TopicRules::default());
+            });
+        }
     }
 
     pub(super) fn count_refusals(&mut self, topic: String, hazard: Hazard, count: u64) {
@@ -287,11 +320,23 @@ impl JobCommand for DeclareInputs {
         // The rules of an added job already have what its next program needs.
         if self.release == release.id && (is_first || release.next.is_none()) {
             catalog.log.change_rules(|rules| {
-                rules.replace_inputs(job_id, self.topics);
+                rules.replace_inputs(job_id, self.topics, catalog.plan.version);
                 rules.knows_inputs |= is_first;
             });
             self.lasting.iter().for_each(|name| catalog.log.make_lasting(name));
         }
+    }
+}
+
+/// The sender, a broker, is about to store a batch without sequence numbers in a topic that [is still strict](Rules::is_still_strict).
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct AllowRepeats(pub String);
+
+impl Command for AllowRepeats {
+    type Reply = ();
+
+    fn apply(self, Catalog { log, .. }: &mut Catalog, _: &Context) {
+        log.allow_repeats(&self.0);
     }
 }
 

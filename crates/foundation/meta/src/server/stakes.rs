@@ -44,6 +44,7 @@ impl Stake {
             MarkIdle(_) | ConfigureTopic(_) | DeleteTopic(_) | DeleteRecords(_) | ChangeTopic(_) => Stake::Promise,
             UndeleteTopic(_) | PurgeTopic(_) => Stake::Promise,
             DraftJob(_) | ChangeJob(_) | RemoveJob(_) => Stake::Promise,
+            AllowRepeats(_) => Stake::Step,
             SpareExtents(_) | NoteBackup(_) | AnnouncePoint(_) | ReportSystem(_) => Stake::Housekeeping,
             ReportRoom(_) | KeepOrder(_) | VouchForTime(_) | CountDuplicates(_) => Stake::Housekeeping,
             PauseRelaying(_) | PlaceReaders(_) | Advertise(_) => Stake::Housekeeping,

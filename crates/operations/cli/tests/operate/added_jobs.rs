@@ -295,3 +295,28 @@ fn a_job_that_is_refused_keeps_no_ports() {
         site.refuses(&format!("job add {name} --job typo.sql --workers 100"), "SOURC");
     }
 }
+
+#[test]
+fn a_job_that_was_its_topics_only_reader_can_be_added_again_unless_the_topic_has_taken_repeats_since() {
+    let mut site = shop();
+    site.run(
+        r#"view 'notes (n int8)' notes 'noted AS SELECT count(*) FROM notes' | sed "s/, repeats = 'allow'//" > notes.sql
+        note() { echo '{"n": 1}' | kcat -b "$KAFKA" -P -t notes -X enable.idempotence=$1; }
+        add notes notes.sql; note true; weir job remove --dir data notes --delete; note true; add notes notes.sql"#,
+    );
+    site.answers("SELECT count FROM notes.noted", "2");
+    site.run("weir job remove --dir data notes --delete; becomes 0 'note false 2> /dev/null; echo $?'");
+    site.refuses("job add notes --job notes.sql", "may store a record twice");
+}
+
+#[test]
+fn advice_about_an_added_job_names_it() {
+    let mut site = shop();
+    site.run(
+        r#"view 'notes (n int8 PRIMARY KEY)' notes 'noted AS SELECT n AS x FROM notes' > notes.sql
+        add notes notes.sql; echo '1|{"n": 0}' | send notes; sed -i 's|SELECT n|SELECT 1 / n|' notes.sql"#,
+    );
+    site.answers("SELECT x FROM notes.noted", "0");
+    site.refuses("upgrade --name notes --job notes.sql", "`weir upgrade --cancel --name notes`");
+    site.lists("*weir upgrade --cancel --name notes*");
+}

@@ -6,12 +6,12 @@ use std::time::Duration;
 use futures::future::{OptionFuture, join_all};
 use serde::{Deserialize, Serialize};
 use weir_catalog::jobs::{JobId, JobUsage, ListedJob, Phase};
-use weir_engine::report::{JobReport, inspect};
+use weir_engine::report::{JobReport, Stoppage, inspect};
 use weir_runtime::Host;
 
 use super::{PROBE_PATIENCE, printable};
-use crate::Config;
 use crate::overview::{PROMISED_INTERVALS, show_duration};
+use crate::{Config, advice};
 
 const MORE_PORTS: &str = "Add a machine, or give another job fewer workers";
 
@@ -26,6 +26,9 @@ pub struct JobStatus {
     pub state: JobState,
     /// The same in a sentence or two.
     pub sentence: String,
+    /// Whether one of its views has no answer yet, since it still reads the past.
+    #[serde(default)]
+    pub is_catching_up: bool,
     /// The path from which its program was deployed.
     pub program: String,
     /// The newest that it has committed, or 0.
@@ -68,6 +71,11 @@ pub enum JobState {
 }
 
 impl JobStatus {
+    /// Whether it commits, and all of its views have answers.
+    pub fn is_running(&self) -> bool {
+        self.state == JobState::Running && !self.is_catching_up
+    }
+
     /// Asks each job's coordinator, and sums its answer up at `now_ms`.
     pub(crate) async fn gather(host: &Host, config: &Config, jobs: Vec<ListedJob>, now_ms: i64) -> Vec<JobStatus> {
         let describe = async |job: ListedJob| {
@@ -82,12 +90,14 @@ impl JobStatus {
         let age = |covers_ms: i64| Duration::from_millis(now_ms.saturating_sub(covers_ms).max(0) as u64);
         let lag = report.as_ref().map(|report| report.lag.now).or(job.covers_ms.map(age));
         let (state, sentence) = judge(&job, report.as_ref(), lag);
-        let settings = job.planned.settings;
+        let (sentence, settings) = (advice::for_job(&sentence, &job.planned.name), job.planned.settings);
+        let stopped_views = report.map(|report| report.stopped_views).unwrap_or_default();
         JobStatus {
             name: job.planned.name,
             id: job.id,
             state,
             sentence,
+            is_catching_up: stopped_views.iter().any(|view| matches!(view.cause, Stoppage::CatchingUp)),
             program: job.path,
             epoch: job.epoch.0,
             lag_seconds: lag.map(|lag| lag.as_secs_f64()),
@@ -126,13 +136,10 @@ fn judge(job: &ListedJob, report: Option<&JobReport>, lag: Option<Duration>) -> 
             let problem = problem.map(|problem| format!(" It has not so far: {problem}")).unwrap_or_default();
             (JobState::Removing, format!("It is deleted once it has committed its last epoch.{problem}"))
         }
-        (_, Some(problem)) => {
-            let advice = if problem.contains("`weir ") { format!(", with `--name {name}`") } else { String::new() };
-            (JobState::Failing, format!("It is not committing: {problem}{advice}"))
-        }
+        (_, Some(problem)) => (JobState::Failing, format!("It is not committing: {problem}")),
         (_, None) => {
             let views = report.map_or(&[][..], |report| &report.stopped_views);
-            let fails = views.iter().any(|view| matches!(view.cause, weir_engine::report::Stoppage::Failed(_)));
+            let fails = views.iter().any(|view| matches!(view.cause, Stoppage::Failed(_)));
             let late = lag.filter(|lag| *lag > job.planned.settings.interval * PROMISED_INTERVALS);
             let pace = late.map_or("It is on time.".to_owned(), |lag| format!("It is {} behind.", show_duration(lag)));
             let cramped = (placed < wanted)

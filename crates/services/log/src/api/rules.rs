@@ -1,7 +1,7 @@
 //! Holds each batch to its topic's [rules](weir_catalog::log::Rules).
 
 use kafka_protocol::messages::produce_response::BatchIndexAndErrorMessage;
-use weir_catalog::log::{Hazard, Ruling, TIMESTAMP_AFTER_MAX_MS};
+use weir_catalog::log::{AllowRepeats, Hazard, Ruling, TIMESTAMP_AFTER_MAX_MS};
 use weir_kafka::{Batch, ErrorCode};
 
 use super::{Failure, text};
@@ -47,6 +47,12 @@ impl<'a> Inspector<'a> {
         }
         if batch.sequence().is_some() {
             return Ok(self.check_records(topic, batch, max_timestamp).await.err());
+        }
+        if self.broker.view.borrow().layout.rules.is_still_strict(topic) {
+            let allowing = self.broker.meta.execute(AllowRepeats(topic.to_owned()));
+            self.broker.patiently(allowing).await.map_err(|_| ErrorCode::RequestTimedOut)?;
+            // A job may have come first.
+            self.broker.refresh_layout().await.map_err(|_| ErrorCode::RequestTimedOut)?;
         }
         if self.is_refused(topic, Hazard::Repeats)? {
             self.broker.refusals.count(topic, Hazard::Repeats);

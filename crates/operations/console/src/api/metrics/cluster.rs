@@ -2,7 +2,7 @@
 
 use weir_catalog::ledger::Waiting;
 use weir_cluster::Overview;
-use weir_cluster::added_jobs::{JobState, JobStatus};
+use weir_cluster::added_jobs::JobStatus;
 use weir_engine::report::{CheckpointReport, JobReport, StageReport, Stoppage};
 
 use super::Sheet;
@@ -58,13 +58,13 @@ fn commits(sheet: &mut Sheet, overview: &Overview, waiting: Option<Waiting>) {
 }
 
 fn added_jobs(sheet: &mut Sheet, jobs: &[JobStatus]) {
-    let stopped = jobs.iter().filter(|job| job.state != JobState::Running).count();
+    let stopped = jobs.iter().filter(|job| !job.is_running()).count();
     sheet.metric("weir_jobs_not_running", "How many added jobs do not commit.").set(stopped as f64);
     // Prometheus gives the label `job` a meaning of its own.
     let mut each = |name, help, value: fn(&JobStatus) -> Option<f64>| {
         sheet.metric(name, help).by("name", jobs.iter().filter_map(|job| Some((&job.name, value(job)?))));
     };
-    each("weir_job_running", "Whether an added job commits.", |it| Some((it.state == JobState::Running).into()));
+    each("weir_job_running", "Whether an added job commits.", |it| Some(it.is_running().into()));
     each("weir_job_epoch", "Its newest epoch.", |it| Some(it.epoch as f64));
     each("weir_job_lag_seconds", "How far its output is behind its input.", |it| it.lag_seconds);
     each("weir_job_used_bytes", "What counts against its budget.", |it| Some(it.usage.total() as f64));
