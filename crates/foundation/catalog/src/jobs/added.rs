@@ -148,20 +148,29 @@ impl JobCommand for ChangeJob {
         let before = catalog.plan.jobs.get(&job_id).ok_or(Refusal::FirstJob)?.clone();
         let (ChangeJob(settings), used) = (self, catalog.jobs[job_id].added.usage.total());
         let is_resumed = matches!(before.phase, Phase::Stopping { .. } | Phase::Stopped { .. });
+        let is_intact = catalog.jobs[job_id].added.losses.map(|it| it == catalog.log.losses_of_input(job_id));
+        let is_fourth = catalog.plan.version >= ClusterVersion::FOURTH;
         if before.phase == Phase::Removing {
             return Err(Refusal::Removing);
         } else if used > settings.disk_bytes {
             return Err(Refusal::BudgetTooLow(used));
-        } else if catalog.jobs[job_id].added.losses.is_some_and(|it| it != catalog.log.losses_of_input(job_id)) {
+        } else if is_intact == Some(false) && !is_fourth {
             return Err(Refusal::InputIsGone);
         }
         // Its processes take these up as they run.
         let JobSettings { interval, disk_bytes, .. } = settings;
         let needs_restart = settings != JobSettings { interval, disk_bytes, ..before.settings.clone() };
+        let was_lifted = matches!(before.phase, Phase::Stopped { .. });
         let phase = if is_resumed { Phase::Running } else { before.phase.clone() };
         catalog.plan_job(job_id, PlannedJob { settings, phase, ..before })?;
         if is_resumed {
             reached("stopped-job-resumes");
+            // This changes only what is known of a job that stopped at cluster version 3.
+            match is_intact {
+                _ if !(was_lifted && is_fourth) => {}
+                Some(true) => catalog.log.note_held_inputs(job_id),
+                Some(false) | None => catalog.log.doubt_held_inputs(job_id),
+            }
             catalog.resume(job_id);
         }
         if is_resumed || needs_restart {

@@ -63,6 +63,13 @@ impl Log {
         }
     }
 
+    /// Where that was not noted, takes all that a topic has ever lost for lost since the job stopped.
+    pub(crate) fn doubt_held_inputs(&mut self, job_id: JobId) {
+        for (name, _) in self.layout.rules.inputs_of(job_id) {
+            self.held_inputs.entry(job_id).or_default().entry(name.clone()).or_default();
+        }
+    }
+
     /// Lets retention and compaction go on as if the added job were not there.
     pub(crate) fn lift_hold(&mut self, job_id: JobId) {
         self.end_promise(job_id);

@@ -170,3 +170,23 @@ fn a_job_that_holds_input_gives_way_when_room_is_short_and_stays_stopped_once_th
     }
     assert!(!ListJobs.answer(&site.fixture.catalog)[1].awaits_room);
 }
+
+#[test]
+fn a_job_that_stopped_at_the_third_version_hears_of_what_has_expired_when_it_resumes_at_the_fourth() {
+    for has_checkpoint in [false, true] {
+        let mut site = Site::new();
+        site.fixture.catalog.plan.version = ClusterVersion::THIRD;
+        let (writer, reader) = (site.add_writer(), site.add_reader());
+        has_checkpoint.then(|| establish(&mut site.fixture, reader, &[]));
+        site.fixture.catalog.plan.jobs.get_mut(&reader).unwrap().settings.disk_bytes = 5 * MIB;
+        site.write_output(writer, 10);
+        site.pass_seconds(2 * RETENTION_MS / 1000);
+        assert!(!site.runs(reader));
+
+        site.fixture.catalog.plan.version = ClusterVersion::FOURTH;
+        execute(&mut site.fixture, writer.1, reader, ChangeJob(JobSettings::default())).unwrap();
+        let held = crate::log::ReadHeldInputs.answer_in(reader, &site.fixture.catalog);
+        let start = crate::log::Survey.answer(&site.fixture.catalog).1[1].start;
+        assert_eq!((held["out"][0].start, start), (0, 1));
+    }
+}
