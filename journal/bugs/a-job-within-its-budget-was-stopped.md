@@ -25,7 +25,7 @@ That is a fact and no estimate. An extent that is still being written does not c
 
 ## When to stop
 
-The old rule let a job have at most half of the free room, which is right for one that grows. So it stays as the condition, and the job now stops only if that helps: it has grown by an eighth of the room since the condition began, or holds more than the room back. Either must be over 1 MiB, since empty checkpoints grow too. Any other reason must last for three ticks. Growth needed as many at first, until a test's job wrote 253 MiB in that time, which small disks may not have.
+The old rule let a job have at most half of the free room, which is right for one that grows. So it stays as the condition, and the job now stops only if that helps: it has grown by an eighth of the room since the condition began, or holds more than the room back. Either must be over 1 MiB, since empty checkpoints grow too. Any other reason must last for three ticks, unless the compacted topics that the job reads are by themselves over its budget, which no wait can change. Growth needed as many at first, until a test's job wrote 253 MiB in that time, which small disks may not have.
 
 We thought of stopping a growing job with its hold left on, so that it could lose nothing. That needs a second kind of stop, and a second rule for lifting the hold later. With the default retention a job that was on time has a week in any case. So the catalog notes the offsets that the job held, and resumes it once there has been room for 10 s, unless retention or compaction has passed one of them. Resuming it regardless would put its hold back, for a job that can only fail.
 

@@ -4,7 +4,7 @@
 //! on as if it were not there. If it is resumed and finds records gone, it fails as any job does. The log remembers what it
 //! [held](crate::log::ReadHeldInputs), since the job's checkpoint may not show that.
 //!
-//! So a stop can cost input, and from cluster version 4 no single reading brings one. While the disks have less room left
+//! So a stop can cost input, and from cluster version 4 no reading that may pass brings one. While the disks have less room left
 //! than a job keeps, it stops only if that helps: if it grows, or holds input. It then resumes by itself once there is room,
 //! unless it has lost a record.
 
@@ -74,7 +74,7 @@ impl Readings {
         *self == Readings::default()
     }
 
-    fn take(&mut self, usage: JobUsage, budget: u64, room: u64, now_ms: u64) -> Option<Limit> {
+    fn take(&mut self, usage: JobUsage, budget: u64, is_hopeless: bool, room: u64, now_ms: u64) -> Option<Limit> {
         let total = usage.total();
         if self.short_of_room.is_over() {
             self.first_short_bytes = if total > room { total } else { 0 };
@@ -84,7 +84,7 @@ impl Readings {
         let grows =
             total > room && total.saturating_sub(self.first_short_bytes) > LEAST_GAIN_BYTES.max(room / GROWTH_PARTS);
         let holds_input = is_short && usage.held_bytes > LEAST_GAIN_BYTES.max(room);
-        if self.over_budget.lasts(total > budget, now_ms, GRACE_MS) {
+        if self.over_budget.lasts(total > budget, now_ms, GRACE_MS) || is_hopeless {
             *self = Readings::default();
             return Some(Limit::Budget);
         }
@@ -119,7 +119,9 @@ impl Catalog {
         added.usage = usage;
         let limit = match planned.phase {
             Phase::Running if self.plan.version >= ClusterVersion::FOURTH => {
-                added.readings.take(usage, budget, room, context.running_ms)
+                // No later reading would find less of those topics.
+                let is_hopeless = self.log.uncompacted_on_disks(job_id, &self.extents) > budget;
+                added.readings.take(usage, budget, is_hopeless, room, context.running_ms)
             }
             Phase::Running if usage.total() > budget => Some(Limit::Budget),
             Phase::Running => (usage.total() > room).then_some(Limit::Room),

@@ -27,16 +27,13 @@ impl Log {
     ///
     /// A topic that would be compacted but for added jobs counts whole.
     pub(crate) fn held_on_disks(&self, job_id: JobId, extents: &Extents) -> u64 {
-        let (mut own_bytes, mut shared) = (0, Vec::new());
-        for (name, _) in self.layout.rules.inputs_of(job_id) {
+        let (mut own_bytes, mut shared) = (self.uncompacted_on_disks(job_id, extents), Vec::new());
+        for (name, _) in self.layout.rules.inputs_of(job_id).filter(|it| !self.is_compacted_but_for_added_jobs(it.0)) {
             for (number, (id, held)) in self.offsets_held_by(job_id, name).into_iter().enumerate() {
                 let partition = &self.partitions[id.0 as usize];
-                let (start, end) = (partition.bounds.start, partition.bounds.end);
-                if self.is_compacted_but_for_added_jobs(name) {
-                    own_bytes += partition.bytes_on_disks(extents, start..end);
-                } else if self.layout.topics[name].config.age_ms().is_some() {
-                    own_bytes +=
-                        partition.bytes_on_disks(extents, held.max(start)..self.end_of_expired(name, number, id));
+                if self.layout.topics[name].config.age_ms().is_some() {
+                    let expired = held.max(partition.bounds.start)..self.end_of_expired(name, number, id);
+                    own_bytes += partition.bytes_on_disks(extents, expired);
                 } else {
                     shared.push((id, held));
                 }
@@ -45,7 +42,14 @@ impl Log {
         own_bytes.saturating_add(self.expired_extents_behind(&shared, extents))
     }
 
-    /// What cluster version 3 takes for [that](Log::held_on_disks). It counts some records twice, and those in the bucket.
+    /// The part of that which lies in such topics. It stays however far the job reads.
+    pub(crate) fn uncompacted_on_disks(&self, job_id: JobId, extents: &Extents) -> u64 {
+        let names = self.layout.rules.inputs_of(job_id).filter(|it| self.is_compacted_but_for_added_jobs(it.0));
+        let partitions = names.flat_map(|it| self.layout.topics[it.0].ids()).map(|id| &self.partitions[id.0 as usize]);
+        partitions.map(|it| it.bytes_on_disks(extents, it.bounds.start..it.bounds.end)).sum()
+    }
+
+    /// What cluster version 3 takes for [all that it holds](Log::held_on_disks). It counts some records twice, and those in the bucket.
     pub(crate) fn expired_bytes_held_by(&self, job_id: JobId) -> u64 {
         let (mut own_bytes, mut shared) = (0, Vec::new());
         for (name, _) in self.layout.rules.inputs_of(job_id) {

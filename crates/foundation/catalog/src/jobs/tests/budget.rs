@@ -190,3 +190,19 @@ fn a_job_that_stopped_at_the_third_version_hears_of_what_has_expired_when_it_res
         assert_eq!((held["out"][0].start, start), (0, 1));
     }
 }
+
+#[test]
+fn a_job_stops_at_once_if_a_topic_that_it_keeps_from_compaction_is_over_its_budget() {
+    let mut site = Site::new();
+    let config = crate::log::TopicConfig([("cleanup.policy".into(), "compact".into())].into());
+    let topic = crate::log::CreateTopic { name: "out".into(), partitions: 1, config, is_trial: false };
+    site.fixture.execute(site.fixture.stores[0], topic).unwrap();
+    let (writer, reader) = (site.add_writer(), site.add_reader());
+    site.write_output(writer, 10);
+    site.pass_seconds(600);
+    assert_eq!([site.mib_of(writer.0), site.mib_of(reader)], [[0, 0], [0, 10]], "it would have been compacted");
+
+    site.fixture.catalog.plan.jobs.get_mut(&reader).unwrap().settings.disk_bytes = 5 * MIB;
+    site.pass_seconds(2);
+    assert!(!site.runs(reader));
+}
