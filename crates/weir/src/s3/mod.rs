@@ -6,6 +6,7 @@ mod requests;
 #[cfg(test)]
 mod tests;
 
+use std::cell::{Cell, LazyCell};
 use std::error::Error;
 use std::ops::Range;
 use std::rc::Rc;
@@ -38,15 +39,30 @@ const LONGEST_REQUEST: Duration = Duration::from_secs(86_400);
 /// One prefix of one bucket.
 pub struct S3Objects {
     location: String,
-    /// If the settings make no sense, every request says so, which brings it into `weir status`.
-    client: Result<Arc<dyn ObjectStore>, ObjectError>,
+    client: Client,
+    /// One whose uploads lack the header `x-amz-checksum-sha256`. A bucket with Object Lock demands that header, and some
+    /// servers refuse it. The signature covers the same digest either way.
+    plain_client: LazyCell<Client, Box<dyn FnOnce() -> Client>>,
+    /// Whether the last upload that went through was plain.
+    is_plain: Cell<bool>,
 }
+
+/// If the settings make no sense, every request says so, which brings it into `weir status`.
+type Client = Result<Arc<dyn ObjectStore>, ObjectError>;
 
 impl S3Objects {
     /// Connects to nothing yet.
     pub fn new(settings: &S3) -> S3Objects {
-        let location = format!("s3://{}/{}", settings.bucket, settings.prefix);
-        S3Objects { location, client: client(AmazonS3Builder::from_env(), settings) }
+        S3Objects::with_defaults(AmazonS3Builder::from_env(), settings.clone())
+    }
+
+    fn with_defaults(defaults: AmazonS3Builder, settings: S3) -> S3Objects {
+        S3Objects {
+            location: format!("s3://{}/{}", settings.bucket, settings.prefix),
+            client: client(defaults.clone().with_checksum_algorithm(Checksum::SHA256), &settings),
+            plain_client: LazyCell::new(Box::new(move || client(defaults, &settings))),
+            is_plain: Cell::new(false),
+        }
     }
 
     /// The bucket that a cluster's `settings` name, if any.
@@ -58,11 +74,33 @@ impl S3Objects {
         &self,
         request: impl FnOnce(Arc<dyn ObjectStore>) -> Reply,
     ) -> Result<T, ObjectError> {
-        // Dropping `reply` cancels the request.
-        let (work, reply) = request(self.client.clone()?).remote_handle();
-        THREADS.spawn(work);
-        reply.await.map_err(|error| explain(&error))
+        run(request(self.client.clone()?)).await.map_err(|error| explain(&error))
     }
+
+    async fn upload(
+        &self,
+        name: &str,
+        pieces: &[Bytes],
+        is_plain: bool,
+    ) -> Result<object_store::Result<()>, ObjectError> {
+        let client = if is_plain { &*self.plain_client } else { &self.client }.clone()?;
+        let (path, payload) = (Path::from(name), pieces.iter().cloned().collect());
+        let outcome = run(async move { client.put(&path, payload).await.map(drop) }).await;
+        Ok(outcome.inspect(|()| self.is_plain.set(is_plain)))
+    }
+}
+
+/// Dropping the result cancels the request.
+fn run<T: Send + 'static>(request: impl Future<Output = T> + Send + 'static) -> impl Future<Output = T> {
+    let (work, reply) = request.remote_handle();
+    THREADS.spawn(work);
+    reply
+}
+
+/// Whether the server has found fault with the form of a request. Servers differ in the codes that they give for that.
+fn is_malformed(error: &object_store::Error) -> bool {
+    let text = error.to_string();
+    ["400 Bad Request", "501 Not Implemented"].iter().any(|status| text.contains(status))
 }
 
 #[async_trait(?Send)]
@@ -72,8 +110,12 @@ impl Objects for S3Objects {
     }
 
     async fn put(&self, name: &str, pieces: Vec<Bytes>) -> Result<(), ObjectError> {
-        let path = Path::from(name);
-        self.send(async move |client| client.put(&path, pieces.into_iter().collect()).await.map(drop)).await
+        let is_plain = self.is_plain.get();
+        let Err(error) = self.upload(name, &pieces, is_plain).await? else { return Ok(()) };
+        if !is_malformed(&error) {
+            return Err(explain(&error));
+        }
+        self.upload(name, &pieces, !is_plain).await?.map_err(|error| explain(&error))
     }
 
     async fn get(&self, name: &str, range: Range<u64>) -> Result<Option<Bytes>, ObjectError> {
@@ -117,12 +159,10 @@ impl Objects for S3Objects {
 }
 
 /// What `settings` say overrides what the environment has put into `defaults`.
-fn client(defaults: AmazonS3Builder, settings: &S3) -> Result<Arc<dyn ObjectStore>, ObjectError> {
+fn client(defaults: AmazonS3Builder, settings: &S3) -> Client {
     let mut builder = defaults
         .with_bucket_name(&settings.bucket)
         .with_http_connector(answers::Checking)
-        // A bucket with Object Lock takes no upload without one. The signature needs the same digest anyway.
-        .with_checksum_algorithm(Checksum::SHA256)
         .with_retry(RetryConfig { max_retries: 0, ..RetryConfig::default() })
         .with_config(AmazonS3ConfigKey::Client(ClientConfigKey::Timeout), format!("{}s", LONGEST_REQUEST.as_secs()));
     if !is_made_of(&settings.bucket, "-._") {

@@ -71,6 +71,18 @@ fn an_upload_has_the_checksum_that_a_locked_bucket_demands() {
 }
 
 #[test]
+fn uploads_go_on_in_the_form_that_the_server_takes() {
+    let (refused, taken) = ((400, "<Error><Code>InvalidArgument</Code></Error>"), (200, ""));
+    // The server first refuses the header, and later demands it.
+    let (endpoint, requests) = serve(&[refused, taken, taken, refused, taken, taken, (403, "")]);
+    let objects = objects(keys(), endpoint, "");
+    let outcomes = [(); 5].map(|()| block_on(objects.put("f/a", vec!["a".into()])).is_ok());
+    assert_eq!(outcomes, [true, true, true, true, false]);
+    let have_header = requests.join().unwrap().into_iter().map(|request| request.contains("x-amz-checksum-sha256:"));
+    assert_eq!(Vec::from_iter(have_header), [true, false, false, false, true, true, true]);
+}
+
+#[test]
 fn a_prefix_is_used_as_it_is_given() {
     for (prefix, in_url) in [("z\u{e4}hler/~billing/", "z%C3%A4hler/~billing"), ("/a b/100%", "a%20b/100%25")] {
         let (endpoint, request) = serve_once(200, "");
@@ -138,22 +150,29 @@ fn keys() -> AmazonS3Builder {
 fn objects(defaults: AmazonS3Builder, endpoint: String, prefix: &str) -> S3Objects {
     let (bucket, prefix) = ("bucket".to_owned(), prefix.to_owned());
     let settings = S3 { bucket, prefix, endpoint: Some(endpoint), region: None, credentials_file: None };
-    S3Objects { location: String::new(), client: client(defaults, &settings) }
+    S3Objects::with_defaults(defaults, settings)
 }
 
 /// The URL of a server that answers with `body`, in which it puts the request for `REQUEST`, and that request.
 fn serve_once(status: u16, body: &str) -> (String, JoinHandle<String>) {
-    let (listener, body) = (TcpListener::bind("127.0.0.1:0").unwrap(), body.to_owned());
+    let (url, requests) = serve(&[(status, body)]);
+    (url, std::thread::spawn(move || requests.join().unwrap().remove(0)))
+}
+
+/// The same for several answers in turn.
+fn serve(answers: &[(u16, &str)]) -> (String, JoinHandle<Vec<String>>) {
+    let listener = TcpListener::bind("127.0.0.1:0").unwrap();
     let url = format!("http://{}", listener.local_addr().unwrap());
-    let request = std::thread::spawn(move || {
+    let answers = Vec::from_iter(answers.iter().map(|&(status, body)| (status, body.to_owned())));
+    let answer = move |(status, body): (u16, String)| {
         let mut stream = BufReader::new(listener.accept().unwrap().0);
         let head = Vec::from_iter(stream.by_ref().lines().map(Result::unwrap).take_while(|line| !line.is_empty()));
         let length = head.iter().find_map(|line| line.strip_prefix("content-length: "));
         stream.read_exact(&mut vec![0; length.map_or(0, |it| it.parse().unwrap())]).unwrap();
         let body = body.replace("REQUEST", &head.join(" "));
-        let headers = format!("etag: \"1\"\r\ncontent-length: {}", body.len());
+        let headers = format!("etag: \"1\"\r\nconnection: close\r\ncontent-length: {}", body.len());
         write!(stream.get_mut(), "HTTP/1.1 {status} No\r\n{headers}\r\n\r\n{body}").unwrap();
         head.join(" ")
-    });
-    (url, request)
+    };
+    (url, std::thread::spawn(move || answers.into_iter().map(answer).collect()))
 }
