@@ -8,7 +8,7 @@ So no test had ever run today's code beside a real older release. A review count
 
 ## What we chose
 
-A rolling upgrade starts from 0.3.0 at cluster version 2, with a program of 0.3.0. Anything older comes through a stop, and its backup through `weir restore --job`.
+A rolling upgrade starts from 0.3.0 at cluster version 2, with a program of 0.3.0. Anything older comes through a stop, and its backup through a restore and then `weir upgrade --job`.
 
 | where to refuse | what we did |
 | --- | --- |
@@ -18,8 +18,9 @@ A rolling upgrade starts from 0.3.0 at cluster version 2, with a program of 0.3.
 | **in `weir restart`, and again in `weir check-machine`** | Chosen. The first refuses before any work moves. The second covers an operator whose command is still the old one |
 | **in the supervisor, before it starts a program** | Chosen. It asks each program's copy for `--version`, once |
 
-`weir restore --job` writes the new program into the restored catalog. The other design was to restore and then upgrade, which real machines cannot do in one command, since they start later.
-The price is that nothing checks the program beforehand. Its coordinator does so at its start, and waits if the checkpoint does not fit.
+A backup with a program of 0.2.0 is restored as it is, and the restore says that the job waits for `weir upgrade --job PATH`.
+We first built an option, `weir restore --job`, that wrote the new program into the restored catalog, and refused the restore without it. It saved real machines one command.
+We took it out before any release had it. It was a second way to change a program, and the only one that checked nothing beforehand, and the refusal kept the log and the ledger from somebody who had no new build at hand.
 
 A savepoint of a program of 0.2.0 is now reported without a program, as one of 0.1.0 always was. So the rule that lets a rebuilt program export it needed no second case.
 
@@ -65,6 +66,6 @@ These were run by hand, with the real 0.3.0:
 
 - A secured cluster was upgraded under `weir load`, and `weir verify` found every bill right.
 - A cluster that writes to PostgreSQL was upgraded, rolled back, upgraded again and raised, and passed the audit. A first run failed `repeatable-reads` from epoch 7 on, before any upgrade, because we had left the auditor at `READ COMMITTED`.
-- `weir restart` refused the stored cluster `sql` of 0.2.0 under 0.3.0, and took it after `weir raise-version`. It also refused a program that gives 0.2.0's versions, and so did the restore of its backup without `--job`.
+- `weir restart` refused the stored cluster `sql` of 0.2.0 under 0.3.0, and took it after `weir raise-version`. It also refused a program that gives 0.2.0's versions, and so did the restore of its backup, at that time.
 
 Not run: the real 0.2.0, for which today's program with its versions stands in; a job that reads Apache Kafka; a job in Rust other than billing; and real machines under systemd.

@@ -125,8 +125,6 @@ class Upgrade:
         demand(self.restore("newest", "backup") == count, "the following backup lacks records")
         self.restore("moment", "backup", "--at", self.before_raise)
         self.restore("old", "old-backup")
-        if not self.options.sql:
-            self.restore("rebuilt", "old-backup", "--job", site.installed)
 
     def restore(self, name: str, backup: str, *options: object) -> int:
         """Gives the number of records that the restored cluster has of the main topic."""

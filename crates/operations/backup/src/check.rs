@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 use std::rc::Rc;
 
-use anyhow::{Result, anyhow, bail};
+use anyhow::{Context, Result, anyhow, bail, ensure};
 use futures::{StreamExt, stream};
 use weir_catalog::extents::Span;
 
@@ -24,8 +24,11 @@ impl Backup {
         let mut flawed = Vec::new();
         for moment in newest.moments().into_iter().filter(|moment| moment.index != newest.point.position.index) {
             let first = match newest.older(&moment).await {
-                Ok(older) => older.find_flaws(&mut sound).await?.pop_first(),
-                Err(error) => Some(error.downcast()?),
+                Ok(older) => match older.find_flaws(&mut sound).await?.pop_first() {
+                    Some(flaw) => Some(flaw.to_string()),
+                    None => older.check_restorable(false).err().map(|error| error.root_cause().to_string()),
+                },
+                Err(error) => Some(error.downcast::<Flaw>()?.to_string()),
             };
             flawed.extend(first.map(|flaw| (moment, flaw)));
         }
@@ -36,7 +39,7 @@ impl Backup {
         }
         for (Moment { taken_at_ms, index, .. }, flaw) in &flawed {
             let (time, file) = (show_time(*taken_at_ms), place.path(&Name::Point(*index)));
-            tracing::error!("{flaw}, which the moment of {time} needs. To give that up, delete {file}");
+            tracing::error!("the moment of {time} cannot be restored: {flaw}. To give it up, delete {file}");
         }
         if !flawed.is_empty() {
             let (count, location) = (flawed.len(), place.location());
@@ -55,7 +58,8 @@ impl Backup {
         let (mut backup, mut points) = (Backup::open_at(place, time_ms).await?, 0);
         loop {
             let mut flaws = backup.find_flaws(sound).await?;
-            let Some(first) = flaws.pop_first() else { return Ok(backup) };
+            // The summary tells of lost objects.
+            let Some(first) = flaws.pop_first() else { return backup.check_restorable(true).map(|()| backup) };
             let checked = std::mem::replace(&mut backup, Backup::open_at(place, time_ms).await?);
             points += 1;
             if backup.point.position == checked.point.position || points == MOST_POINTS {
@@ -65,8 +69,17 @@ impl Backup {
         }
     }
 
+    /// Fails if a restore of this moment must be refused, as far as that shows before any piece is read.
+    pub(crate) fn check_restorable(&self, accepts_lost_objects: bool) -> Result<()> {
+        if let Some(flaw) = self.missing().next() {
+            return Err(explain_flaw(&self.place, anyhow!(flaw)));
+        }
+        ensure!(self.catalog.plan.settings.is_some(), "the cluster was never founded");
+        if accepts_lost_objects { Ok(()) } else { self.summary().check_whole().context("nothing was changed") }
+    }
+
     /// The files that it needs, and that are not even listed.
-    pub(crate) fn missing(&self) -> impl Iterator<Item = Flaw> {
+    fn missing(&self) -> impl Iterator<Item = Flaw> {
         let lacking = self.catalog.contents().filter(|span| !self.listing.cover(*span).1);
         let lacking = lacking.filter(|span| !is_lacking(&self.catalog, &self.listing, *span));
         let pieces = lacking.map(|Span { extent, .. }| format!("a file piece-{:016x}-*", extent.0));

@@ -48,6 +48,10 @@ impl Objects for Folder {
         for name in names {
             unless_missing(self.disk.remove(name).await)?;
         }
+        // A point must not come back once its pieces are gone.
+        if names.iter().any(|name| matches!(Name::parse(name), Some(Name::Point(_)))) {
+            self.disk.sync_names().await.map_err(explain)?;
+        }
         Ok(())
     }
 }

@@ -99,10 +99,21 @@ impl Moments {
             self.needs.entry(span.extent).or_insert((moment.index, 0)).1 = moment.index;
         }
         self.list.push(moment);
-        let mut stays = self.schedule.select(&self.times()).into_iter();
-        self.list.retain(|_| stays.next() == Some(true));
+        self.keep_only(self.schedule.select(&self.times()));
         let Moments { list, needs, .. } = self;
         needs.retain(|_, &mut (first, last)| has_any(list, first, last));
+    }
+
+    /// Leaves out those that a new moment at `running_ms` would, except for the newest.
+    pub fn age_to(&mut self, running_ms: u64) {
+        let mut stays = self.schedule.select(&[self.times(), vec![running_ms]].concat());
+        stays[self.list.len().saturating_sub(1)] = true;
+        self.keep_only(stays);
+    }
+
+    fn keep_only(&mut self, stays: Vec<bool>) {
+        let mut stays = stays.into_iter();
+        self.list.retain(|_| stays.next() == Some(true));
     }
 
     /// Leaves out those whose files were deleted: by a pass that was taken for dead, or by an operator.
@@ -120,9 +131,16 @@ impl Moments {
         match name {
             Name::Point(index) => has_any(&self.list, *index, *index),
             Name::Program(digest) => self.list.iter().any(|moment| moment.programs.contains(digest)),
-            Name::Piece(piece) => self.needs.contains_key(&piece.extent),
+            Name::Piece(piece) => {
+                self.needs.get(&piece.extent).is_some_and(|&(first, last)| has_any(&self.list, first, last))
+            }
             Name::Label(_) | Name::Claim(_) | Name::Entry(_) | Name::Draft(_) => false,
         }
+    }
+
+    /// Whether the newest or an earlier one has needed `extent`, even if that has been left out since.
+    pub fn have_known(&self, extent: ExtentId) -> bool {
+        self.needs.contains_key(&extent)
     }
 
     fn times(&self) -> Vec<u64> {

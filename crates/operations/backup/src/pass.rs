@@ -6,11 +6,11 @@ use std::time::Duration;
 use anyhow::{Context, Result, bail, ensure};
 use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt, stream};
-use weir_catalog::Catalog;
-use weir_catalog::backups::{AnnouncePoint, NoteBackup, SpareExtents};
+use weir_catalog::backups::{AnnouncePoint, Closure, NoteBackup, ReadClosure, SpareExtents};
 use weir_catalog::extents::{BLOCK_BYTES, ExtentId, LossOf, ReportObject, Span};
 use weir_catalog::job::Job;
 use weir_catalog::timelines::Position;
+use weir_catalog::{Catalog, Query};
 use weir_engine::stored::needed_ends;
 use weir_meta::Meta;
 use weir_runtime::Moment;
@@ -20,10 +20,11 @@ use weir_store::{Store, blocks};
 
 use crate::listing::{Label, Listing, Name, Piece};
 use crate::moments::{self, Moments};
-use crate::objects::{ObjectSource, is_lacking};
+use crate::objects::ObjectSource;
 use crate::place::{Flaw, MOST_BLOCKS, PAGE, PARALLEL_FILES};
 use crate::point::{Point, explain_flaw, programs_of, summarize};
-use crate::{Backup, Copier, Place, Refused, Summary, sha256};
+use crate::pruning::{self, Later, Pruning};
+use crate::{Copier, Place, Refused, Summary, sha256};
 
 /// How long the voters, or the stores that have a block, may be away before a pass is given up.
 const PATIENCE: Duration = Duration::from_secs(60);
@@ -107,14 +108,12 @@ impl<'a> Passes<'a> {
         self.make_own(&catalog).await?;
         keep.iter().try_for_each(|keep| self.moments.follow(keep))?;
 
-        let has_left = |extent| !catalog.extents.contains(extent) || catalog.extents.is_offloaded(extent);
-        let is_dead = |name: &&Name| matches!(name, Name::Piece(piece) if has_left(piece.extent));
-        let dead_pieces = Vec::from_iter(self.listing.names.iter().filter(is_dead).cloned());
+        let dead_pieces = pruning::dead_pieces(&catalog, &self.listing);
         if planted("backup-deletes-before-its-point") {
             place.delete(&dead_pieces).await?;
         }
         // A pass that fails ends its session, so only the first can find what one has left.
-        if std::mem::take(&mut self.is_first) && !dead_pieces.is_empty() {
+        if std::mem::take(&mut self.is_first) {
             self.make_room(&catalog, &dead_pieces).await?;
         }
         catalog.end_sessions();
@@ -142,27 +141,7 @@ impl<'a> Passes<'a> {
         self.position = Some(position);
         let took = host.now() - began;
 
-        let is_replaced = |name: &&Name| match name {
-            Name::Point(index) => *index < position.index,
-            Name::Program(digest) => !point.programs.contains(digest),
-            Name::Draft(_) => true,
-            Name::Label(_) | Name::Claim(_) | Name::Entry(_) | Name::Piece(_) => false,
-        };
-        // What is left of an extent whose object is lost may be all there is of its records.
-        let is_last = |name: &Name| {
-            let Name::Piece(Piece { extent, .. }) = *name else { return false };
-            let object = |object| Span { extent: object, offset: 0, length: catalog.extents.confirmed_bytes(extent) };
-            catalog.extents.object_of(extent).is_some_and(|it| is_lacking(&catalog, &self.listing, object(it)))
-        };
-        let dead_pieces = dead_pieces.into_iter().filter(|name| !is_last(name));
-        // Points come first in this order, so that none is left without its pieces.
-        let unneeded = self.listing.names.iter().filter(is_replaced).cloned().chain(dead_pieces);
-        let is_kept = |name: &Name| {
-            self.moments.need(name) && !(matches!(name, Name::Piece(_)) && planted("backup-keeps-only-older-points"))
-        };
-        let unneeded = Vec::from_iter(unneeded.filter(|name| !is_kept(name)));
-        place.delete(&unneeded).await?;
-        unneeded.iter().for_each(|name| _ = self.listing.names.remove(name));
+        self.prune(&catalog, &dead_pieces, position.index, Later::Harmless).await?;
         // The backup is whole even if the cluster has gone meanwhile.
         _ = host.timeout(RELEASE_PERIOD, self.meta.execute(NoteBackup(taken_at_ms))).await;
         let copied_bytes = std::mem::take(&mut self.copied_bytes);
@@ -170,22 +149,32 @@ impl<'a> Passes<'a> {
         Ok(Pass { summary, copied_bytes, took, moments: self.moments.list.len() })
     }
 
-    /// Deletes the `dead` pieces that no point needs. Failed passes may have filled the place with them.
-    async fn make_room(&self, catalog: &Catalog, dead: &[Name]) -> Result<()> {
-        let (place, mut unneeded, mut newest) = (&self.copier.place, BTreeSet::from_iter(dead), 0);
-        if self.listing.newest_point().is_some() {
-            let Backup { point, catalog, listing, .. } = Backup::open(place).await?;
-            newest = point.position.index;
-            unneeded.retain(|name| !point.moments.need(name));
-            for (piece, _) in catalog.contents().flat_map(|span| listing.cover(span).0) {
-                unneeded.remove(&Name::Piece(piece));
-            }
-        }
-        if unneeded.is_empty() || !catalog.rules_out_points_after(newest, self.meta.session()) {
+    /// Deletes what this pass would let go of, and the newest point does not need. That may have filled the place.
+    async fn make_room(&mut self, catalog: &Catalog, dead: &[Name]) -> Result<()> {
+        let newest = self.position.map(|position| position.index);
+        if newest != self.moments.list.last().map(|moment| moment.index) {
+            // Nothing says what that point needs.
             return Ok(());
         }
-        reached("backup-makes-room");
-        place.delete(&Vec::from_iter(unneeded.into_iter().cloned())).await
+        self.moments.age_to(catalog.history.running_ms());
+        let newest = newest.unwrap_or(0);
+        let is_alone = catalog.rules_out_points_after(newest, self.meta.session());
+        if self.prune(catalog, dead, newest, if is_alone { Later::Harmless } else { Later::Possible }).await? {
+            reached("backup-makes-room");
+        }
+        Ok(())
+    }
+
+    /// Says whether it has deleted any piece.
+    async fn prune(&mut self, catalog: &Catalog, dead: &[Name], newest: u64, later: Later) -> Result<bool> {
+        let (points, rest) =
+            Pruning { catalog, listing: &self.listing, moments: &self.moments, newest, later }.choose(dead);
+        // No point may be left without its pieces.
+        for names in [&points, &rest] {
+            self.copier.place.delete(names).await?;
+            names.iter().for_each(|name| _ = self.listing.names.remove(name));
+        }
+        Ok(rest.iter().any(|name| matches!(name, Name::Piece(_))))
     }
 
     async fn copy_catalog(&self) -> Result<Catalog> {
@@ -193,6 +182,10 @@ impl<'a> Passes<'a> {
         let encoded = self.ask(self.meta.copy_catalog()).await?;
         let catalog = Catalog::from_pieces(&encoded).map_err(|error| refuse(error.to_string()))?;
         Versions::own().check(catalog.plan.version).map_err(|wrong| refuse(wrong.to_string()))?;
+        // The original may be started again, and its backup must still fit it then. One that follows waits for that.
+        if let Some(closure @ (Closure::Copy | Closure::WentBack(_))) = ReadClosure.answer(&catalog) {
+            bail!("nothing was copied: {closure}");
+        }
         Ok(catalog)
     }
 
@@ -212,8 +205,8 @@ impl<'a> Passes<'a> {
                 _ => explain_flaw(place, error),
             };
             let point = Point::read(place, name).await.map_err(explain)?;
-            // A first schedule also keeps the point that it finds.
-            let catalog = self.copier.keep.as_ref().and_then(|_| Catalog::from_pieces(&point.catalog).ok());
+            // Without a schedule, only its catalog says what it needs.
+            let catalog = point.moments.list.is_empty().then(|| Catalog::from_pieces(&point.catalog).ok()).flatten();
             self.moments = catalog.map_or_else(|| point.moments.clone(), |catalog| Moments::of(&point, &catalog));
             self.position = Some(point.position);
         }

@@ -221,9 +221,24 @@ impl Backup {
         &self.catalog
     }
 
-    /// How the cluster ran.
+    /// The catalog of its place's newest point, which says best what the original uses now.
+    pub fn newest_catalog(&self) -> &Catalog {
+        &self.newest().catalog
+    }
+
+    /// How the cluster ran when it was last backed up. Going back to an older moment does not undo that.
     pub fn circumstances(&self) -> &Circumstances {
-        &self.point.circumstances
+        &self.newest().point.circumstances
+    }
+
+    /// Whether its place has a newer moment.
+    pub fn is_older(&self) -> bool {
+        self.newest.is_some()
+    }
+
+    /// Whether its place has a final backup from which nobody has gone on, so that the original's clients still wait.
+    pub fn awaits_successor(&self) -> bool {
+        self.closing().is_some_and(|closing| self.listing.claims(closing.number).next().is_none())
     }
 
     /// What it has.
@@ -233,9 +248,9 @@ impl Backup {
         Summary { is_final: false, newest_end_offsets: Some(offsets_of(&newest.catalog, |it| it.end)), ..own }
     }
 
-    /// Whether it is a copy of a final backup, which is not final itself.
+    /// Whether its place is a copy of one with a final backup, and so has no final one itself.
     pub fn is_copy_of_final(&self) -> bool {
-        self.newest.is_none() && self.closing().is_some_and(|closing| self.place.is_copy(&closing, &self.listing))
+        self.closing().is_some_and(|closing| self.place.is_copy(&closing, &self.listing))
     }
 
     /// Whether this [attempt](crate::Heir::attempt) at a restore may have marked it as used by now.

@@ -39,7 +39,9 @@ impl Register {
     ) -> Reservation {
         self.record_without_rival(host, async || {
             let (reservation, others) = self.propose(author, host, catalog, in_bucket).await;
-            let outdated = others.iter().filter(|it| supersedes || !it.supersedes).copied().map(Name::Entry).collect();
+            // 0.3.0 cannot read a drill's entry, and would then know of no earlier restore at all.
+            let is_outdated = |it: &&Entry| (supersedes || !it.supersedes) && (it.is_drill || !is_drill);
+            let outdated = others.iter().filter(is_outdated).copied().map(Name::Entry).collect();
             (Entry { reservation, supersedes, is_drill, author }, others, outdated)
         })
         .await

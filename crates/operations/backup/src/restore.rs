@@ -7,12 +7,11 @@ use std::cell::Cell;
 use std::collections::{BTreeMap, BTreeSet};
 use std::rc::Rc;
 
-use anyhow::{Context, Result, anyhow, ensure};
+use anyhow::{Context, Result, ensure};
 use futures::future::try_join_all;
 use futures::{StreamExt, TryStreamExt, stream};
 use weir_catalog::extents::{ExtentId, ForeignObjects, ListCopies, Ownership, Span};
 use weir_catalog::incarnations::{Reservation, Succession, Trace};
-use weir_catalog::job::Program;
 use weir_catalog::plan::Plan;
 use weir_catalog::settings::Found;
 use weir_catalog::{Catalog, Query};
@@ -45,8 +44,6 @@ pub struct Heir {
     pub trusts_copy: bool,
     /// The backup may lack objects that the original's bucket had lost.
     pub accepts_lost_objects: bool,
-    /// What runs the first job, in place of the backup's program.
-    pub program: Option<Program>,
     /// The same for all runs of an unfinished restore into one folder, and for no other. With 0, each run is another.
     pub attempt: u64,
     /// Where incarnations are recorded, besides the backup's place.
@@ -62,7 +59,7 @@ impl Heir {
 
     /// That for which the backup is the final one, unless the new cluster is to jump anyway.
     fn closing(&self, backup: &Backup) -> Option<u64> {
-        let counts = !self.jumps && backup.newest.is_none() && (self.trusts_copy || !backup.is_copy_of_final());
+        let counts = !self.jumps && !backup.is_older() && (self.trusts_copy || !backup.is_copy_of_final());
         backup.closing().filter(|_| counts).map(|closing| closing.number)
     }
 
@@ -93,18 +90,10 @@ impl Restore<'_> {
         left_systems: BTreeSet<String>,
         heir: Heir,
     ) -> Result<Restore<'a>> {
-        if let Some(flaw) = backup.missing().next() {
-            return Err(explain_flaw(&backup.place, anyhow!(flaw)));
-        }
-        if !heir.accepts_lost_objects {
-            backup.summary().check_whole().context("nothing was changed")?;
-        }
+        backup.check_restorable(heir.accepts_lost_objects)?;
         let mut catalog = backup.catalog.clone();
         catalog.incarnations.left_systems = left_systems;
         catalog.backups.note(backup.point.taken_at_ms);
-        if let Some(program) = heir.program.clone() {
-            catalog.restore_with_program(program);
-        }
         let ownership = if heir.takes_over { Ownership::TakenOver } else { Ownership::Restored };
         catalog.move_to(cluster, stores, ownership, heir.jumps && backup.closing().is_some());
         Ok(Restore { backup, catalog, heir, in_bucket: Cell::new(None) })

@@ -6,6 +6,8 @@ use std::path::PathBuf;
 use anyhow::{Context, Result, ensure};
 use clap::Args;
 use serde_json::json;
+use weir::program::OBSOLETE;
+use weir_catalog::log::HOLD_PREFIX;
 use weir_cluster::backups::{
     COPY_OF_FINAL, Keep, Location, Moment, Pass, RestoreOptions, Restored, Schedule, Summary, show_time,
 };
@@ -14,7 +16,6 @@ use weir_cluster::{Config, LocalCluster, RestoredLayout};
 
 use crate::cluster::tell_addresses;
 use crate::output::say;
-use crate::program;
 
 #[derive(Args)]
 pub struct Backup {
@@ -140,9 +141,6 @@ pub struct Restore {
     /// Where the job's Kafka, PostgreSQL or S3 is now: a TOML file with a section for each that differs
     #[arg(long, value_name = "FILE")]
     connections: Option<PathBuf>,
-    /// A new build of the job's program, in place of the backup's. On real machines, it has the same path on each
-    #[arg(long, value_name = "PATH", conflicts_with = "look")]
-    job: Option<PathBuf>,
     /// The original is gone for good, so the new cluster may have its ports, bucket, database and Kafka group
     #[arg(long)]
     take_over: bool,
@@ -187,7 +185,6 @@ impl Restore {
             is_drill: self.drill,
             trusts_copy: self.nothing_lost,
             accepts_lost_objects: self.without_lost_objects,
-            program: self.job.as_deref().map(program::at).transpose().context("nothing was changed")?,
         };
         if let Some((config, name)) = self.config.zip(self.name) {
             let restored = machine::restore(&Config::load(&config)?, &name, &dir, &from, &options)?;
@@ -204,7 +201,8 @@ impl Restore {
             say!("An earlier run has restored {} already, so this one only starts it.", dir.display())?;
         }
         tell_outcome(&restored)?;
-        let status = cluster.up().with_context(|| format!("{} is restored, but does not serve", dir.display()))?;
+        let status = if restored.awaits_upgrade { cluster.up_without_job() } else { cluster.up() };
+        let status = status.with_context(|| format!("{} is restored, but does not serve", dir.display()))?;
         tell_addresses(&cluster, &dir, &status)
     }
 }
@@ -227,7 +225,7 @@ fn list(schedule: &Schedule, moments: &[Moment], is_json: bool) -> Result<()> {
     }
 }
 
-fn tell_outcome(Restored { summary, succession, own_group, is_doubted, .. }: &Restored) -> Result<()> {
+fn tell_outcome(Restored { summary, succession, own_group, is_doubted, awaits_upgrade, .. }: &Restored) -> Result<()> {
     describe(summary)?;
     warn_unless_whole(summary);
     match succession {
@@ -245,6 +243,15 @@ fn tell_outcome(Restored { summary, succession, own_group, is_doubted, .. }: &Re
         say!(
             "The original may still use its group in Kafka, so this cluster's is `{group}`. If the original is gone for \
              good, change that with `weir set kafka.group`."
+        )?;
+        if group.starts_with(HOLD_PREFIX) {
+            say!("That group is a hold. If you give this cluster up, delete the group, or nothing expires there.")?;
+        }
+    }
+    if *awaits_upgrade {
+        say!(
+            "The job waits, with nothing lost, because {OBSOLETE}. Build the job again, and run `weir upgrade --job PATH` \
+             once the cluster is up. For billing, PATH is this `weir`."
         )?;
     }
     Ok(())

@@ -88,7 +88,7 @@ pub fn rebuilt(file: &Path) -> Result<Vouched> {
 }
 
 /// The program in `file`, if it can run with this release.
-pub fn at(file: &Path) -> Result<Program> {
+fn at(file: &Path) -> Result<Program> {
     let file = std::path::absolute(file)?;
     check_build(&file)?;
     Ok(Program { path: file.to_string_lossy().into(), digest: digest_of(&file)?, drops: [].into(), plan: None })

@@ -187,7 +187,7 @@ async fn check_unshared(site: &Site, meta: &Meta, old: &settings::Settings, new:
         return Ok(());
     }
     let catalog = Catalog::from_pieces(&meta.copy_catalog().await)?;
-    let systems = Systems { original: Settings::from_catalog(old).1, catalog: &catalog };
+    let systems = Systems::of(Settings::from_catalog(old).1, &catalog);
     let name = systems.shared_bucket(&Settings::from_catalog(new).1);
     let sign = match name {
         // Objects that were copied into a forerunner's folder do not vouch for the others there.

@@ -1,6 +1,8 @@
 //! Backups under faults, and restores from final ones.
 
-use weir_backup::Place;
+use std::time::Duration;
+
+use weir_backup::{Backup, Keep, Place};
 use weir_simulation::{Shape, Trial, copier_of, story_with_backups};
 use weir_simulator::{DiskFaults, PlantedBug, Simulation, check_seeds};
 
@@ -53,4 +55,34 @@ fn a_first_backup_goes_on_in_its_folder_after_write_errors_and_a_power_cut() {
     };
     check_seeds(0..4, story);
     PlantedBug::new("backup-trusts-unsynced-label", "Choose an empty place").assert_caught(0..40, story);
+}
+
+#[test]
+fn a_place_that_its_moments_have_filled_is_freed_in_each_way_that_gives_them_up() {
+    check_seeds(0..3, async |simulation: Simulation| {
+        let trial = Trial::start(&simulation, Shape::usual(2)).await;
+        trial.expect_progress().await;
+        let process = simulation.machine("vault").client("backup");
+        let (host, disk) = (process.host(), process.disk());
+        let place = Place::folder(&host, host.disk(), "the folder".to_owned());
+        let back_up = async |schedule: Option<&str>| {
+            let keep = schedule.map(|schedule| Keep { schedule: schedule.parse().unwrap(), deletes: true });
+            copier_of(&trial.cluster, place.clone()).keeping(keep).once().await
+        };
+        for _ in 0..8 {
+            simulation.sleep(Duration::from_secs(15)).await;
+            back_up(Some("1s:1h")).await.unwrap();
+        }
+        let capacity = Some(disk.files().iter().map(|(_, bytes)| bytes).sum());
+        disk.set_faults(DiskFaults { capacity, ..DiskFaults::default() });
+        simulation.sleep(Duration::from_secs(2)).await;
+        back_up(None).await.expect_err("the place is full");
+        assert_eq!(Backup::check(&place).await.unwrap().moments().len(), 8);
+
+        let schedule = [Some("none"), Some("1s:1s"), None][simulation.seed() as usize];
+        let points = Vec::from_iter(disk.files().into_iter().filter(|(name, _)| name.starts_with("point-")));
+        points[..7].iter().filter(|_| schedule.is_none()).for_each(|(name, _)| disk.delete(name));
+        assert!(back_up(schedule).await.expect("no room was made").moments <= 2);
+        Backup::check(&place).await.unwrap();
+    });
 }

@@ -226,19 +226,6 @@ impl Catalog {
         self.depose_coordinator(job_id, reason);
     }
 
-    /// Gives the first job of a catalog that is being restored another file as its program, in place of any that waits too.
-    ///
-    /// Nothing has checked that it fits the checkpoint. Its coordinator does, as at every start.
-    pub fn restore_with_program(&mut self, program: Program) {
-        let job = &mut self.jobs[JobId::FIRST].job;
-        let Release { id, program: former, outdated, .. } = std::mem::take(&mut job.release);
-        // The checkpoint may still have what the last upgrade has dropped.
-        let drops = former.or(outdated).map(|former| former.drops).unwrap_or_default();
-        (job.release.id, job.release.program) = (ReleaseId(id.0 + 1), Some(Program { drops, ..program }));
-        job.sinks.is_inherited = true;
-        job.offers.clear();
-    }
-
     /// Fences the job's processes, so that their machines start them again.
     pub(crate) fn restart_job(&mut self, job_id: JobId, reason: String) {
         self.jobs[job_id].job.release.id.0 += 1;

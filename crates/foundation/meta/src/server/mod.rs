@@ -437,7 +437,8 @@ struct Visitor {
 impl Visitor {
     fn handle(&self, request: Request, payload: Bytes) -> impl Future<Output = (Answer, Vec<Bytes>)> + use<> {
         let (responder, reply) = oneshot::channel();
-        let known = if let Request::Leader(caller, _) = &request { caller.membership } else { Default::default() };
+        let caller = if let Request::Leader(caller, _) = &request { Some(*caller) } else { None };
+        let known = caller.map(|caller| caller.membership).unwrap_or_default();
         self.server.feed(|voter| match request {
             Request::Peer { .. } | Request::HandOver { .. } if self.server.is_held_back.get() => {}
             Request::Peer { seen, .. } if seen.index > 0 && voter.status().is_alone => self.server.note_rival(),
@@ -468,7 +469,16 @@ impl Visitor {
         });
         // Whatever a leader leaves unanswered, such as all that it holds when it is deposed, is asked again.
         let (version, membership) = (self.server.voter.borrow().version(), self.server.membership_after(known));
-        async move { (Answer { version, membership, reply: reply.await.unwrap_or(Reply::Retry(None)) }, Vec::new()) }
+        let server = self.server.clone();
+        async move {
+            let mut reply = reply.await.unwrap_or(Reply::Retry(None));
+            if let Reply::Outcome(position, _) | Reply::Unwitnessed(position, ..) = &mut reply
+                && let Some(caller) = caller.filter(|caller| server.voter.borrow().hides_position_from(caller))
+            {
+                *position = caller.seen;
+            }
+            (Answer { version, membership, reply }, Vec::new())
+        }
     }
 }
 

@@ -7,6 +7,7 @@ use weir_catalog::Catalog;
 use weir_catalog::changes::Outcome;
 use weir_catalog::incarnations::{Reservation, Succession};
 use weir_catalog::plan::Membership;
+use weir_catalog::sessions::Role;
 use weir_catalog::timelines::{Position, VoterRuns};
 use weir_consensus::{Envelope, Event, LogId, Replica, Snapshot, Write};
 use weir_health::ConnectionId;
@@ -109,6 +110,14 @@ impl Voter {
         }
         self.folder().succession != Some(Succession::AfterLoss)
             || !self.state.folders.is_left_out(slot, seen, self.state.replica.last().index)
+    }
+
+    /// A closed copy has its original's ports, and tools outlive it. One that had learnt of a change that only the copy
+    /// has would prove to the original that it has lost something.
+    pub fn hides_position_from(&self, caller: &Caller) -> bool {
+        let catalog = &self.state.catalog;
+        let role = || Some(catalog.sessions.get(caller.session?)?.node.role);
+        catalog.incarnations.may_be_behind() && role().is_none_or(|role| role == Role::Tool)
     }
 
     /// Whether `seen` is of a history that the operator has given up.

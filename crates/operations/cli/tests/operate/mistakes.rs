@@ -10,7 +10,7 @@ use super::incarnations::{Site, until};
 use crate::command::{WEIR, fail};
 
 impl Site {
-    fn moments(&self) -> Vec<String> {
+    pub fn moments(&self) -> Vec<String> {
         let listed = self.json("restore --from backup --list");
         listed["moments"].as_array().unwrap().iter().map(|it| it["time"].as_str().unwrap().to_owned()).collect()
     }
@@ -151,4 +151,19 @@ fn a_deleted_topic_is_brought_back_or_purged() {
     fail(&site.0, "topic purge readings --dir live", "would delete up to 9 records");
     site.weir("topic purge readings --delete --dir live");
     fail(&site.0, "topic undelete readings --dir live", "no such topic");
+}
+
+#[test]
+fn a_moment_from_before_the_cluster_was_secured_is_restored_secured() {
+    let site = Site::new();
+    site.weir(&format!("up --dir live {PILOT}"));
+    site.weir("backup --dir live --to backup --keep 1s:1h");
+    site.weir("down --dir live");
+    site.weir("credentials create --dir live");
+    site.weir("up --dir live");
+    site.weir("backup --dir live --to backup");
+    let older = format!("restore --from backup --at {}", site.moments()[0]);
+    assert!(site.weir(&format!("{older} --dir before")).contains("It is secured"));
+    site.weir("configure --from backup --hosts 127.0.0.2");
+    fail(&site.0, &format!("{older} --config cluster.toml --name m1 --dir m1"), "the cluster was secured");
 }

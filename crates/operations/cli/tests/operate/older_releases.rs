@@ -14,6 +14,7 @@ use super::upgrade::next_program;
 use crate::command::{WEIR, fail};
 
 const OLD_PROGRAM: &str = "the job's program was built with Weir 0.2.0";
+const BILLED: &str = "SELECT count(*), sum(readings) FROM bills";
 
 impl Site {
     /// What stands for 0.2.0, and what stands for 0.3.0.
@@ -109,39 +110,24 @@ fn a_cluster_of_the_second_release_comes_through_a_stop_and_its_program_never_ru
 }
 
 #[test]
-fn a_backup_with_a_program_of_the_second_release_is_restored_with_another_program() {
+fn a_backup_with_a_program_of_the_second_release_is_restored_and_its_job_waits_for_an_upgrade() {
     let site = Site::new();
     let [second, _] = site.older_releases();
     site.install(&second);
     site.run_installed(&format!("up --dir live {PILOT}"));
     site.run_installed("load --dir live --meters 20 --seconds 20 --speed 100");
     site.run_installed("verify --dir live");
+    let billed = site.ask("live", BILLED).unwrap();
     site.run_installed("backup --dir live --to backup --final");
     site.run_installed("down --dir live");
 
-    fail(&site.0, "restore --dir new --from backup", "add --job PATH");
-    fail(&site.0, &format!("restore --dir new --from backup --job {}", second.display()), OLD_PROGRAM);
-    assert!(!site.path("new").exists());
-
-    let rebuilt = next_program(site.0.path());
-    let said = site.weir(&format!("restore --dir new --from backup --machines 3 --job {}", rebuilt.display()));
-    assert!(said.contains("no offset or epoch jumps"), "{said}");
-    assert_eq!(site.status("new")["program"]["path"], rebuilt.to_str().unwrap());
-    site.bill("new");
-}
-
-#[test]
-fn a_restore_takes_no_program_for_a_job_in_sql_or_for_no_job() {
-    let site = Site::new();
-    fs::write(
-        site.path("job.sql"),
-        "CREATE SOURCE events (n bigint) WITH (topic = 'events'); CREATE MATERIALIZED VIEW total AS SELECT sum(n) FROM events;",
-    )
-    .unwrap();
-    for (dir, options, refusal) in [("sql", "--job job.sql", "is in SQL"), ("log", "--workers 0", "has no job")] {
-        site.weir(&format!("up --dir {dir} {PILOT} {options}"));
-        site.weir(&format!("backup --dir {dir} --to {dir}-backup"));
-        fail(&site.0, &format!("restore --dir new --from {dir}-backup --job {WEIR}"), refusal);
-        assert!(!site.path("new").exists());
+    let said = site.weir("restore --dir new --from backup --machines 3");
+    for words in ["no offset or epoch jumps", OLD_PROGRAM, "run `weir upgrade --job PATH`", "is up"] {
+        assert!(said.contains(words), "{said}");
     }
+    assert!(site.status("new")["job"].is_null());
+    assert_eq!(site.ask("new", BILLED), Ok(billed));
+
+    site.weir(&format!("upgrade --dir new --job {}", next_program(site.0.path()).display()));
+    site.bill("new");
 }

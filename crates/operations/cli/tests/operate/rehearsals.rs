@@ -256,3 +256,50 @@ fn a_move_takes_over_the_bucket_of_its_rehearsal() {
     assert!(site.weir(&format!("{restore} --take-over")).contains("no offset or epoch jumps"));
     site.bill("new");
 }
+
+#[test]
+fn an_older_moment_leaves_the_ports_and_the_final_backup_to_the_move() {
+    let site = Site::new();
+    site.weir(&format!("up --dir original {PILOT}"));
+    let brokers = site.status("original")["kafka"].clone();
+    site.weir("backup --dir original --to backup --keep 1s:1h");
+    site.weir("backup --dir original --to backup --final");
+    site.destroy("original");
+    // What is left at its path keeps other tests' clusters off the ports.
+    fs::create_dir(site.path("original")).unwrap();
+    for (dir, option) in [("rehearsal", "--jump"), ("before", "")] {
+        site.weir(&format!("restore --dir {dir} --from backup --at {} {option}", site.moments()[0]));
+        assert_ne!(site.status(dir)["kafka"], brokers);
+        site.destroy(dir);
+    }
+    assert!(site.weir("restore --dir moved --from backup").contains("no offset or epoch jumps"));
+    assert_eq!(site.status("moved")["kafka"], brokers);
+}
+
+#[test]
+fn a_drill_takes_no_hold_in_the_cluster_that_it_reads() {
+    let site = Site::new();
+    site.weir("up --dir source --machines 1 --workers 0 --partitions 1");
+    let section = format!("[kafka]\nbrokers = [{}]\ngroup = 'hold:billing'", site.status("source")["kafka"]);
+    fs::write(site.path("kafka.toml"), section).unwrap();
+    site.weir(&format!("up --dir original {PILOT} --connections kafka.toml"));
+    site.weir("backup --dir original --to backup");
+    let said = site.weir("restore --dir drill --from backup --drill");
+    assert!(said.contains("`billing-restored-") && !site.weir("settings --dir drill").contains("hold:"), "{said}");
+    let said = site.weir("restore --dir lasting --from backup");
+    assert!(said.contains("`hold:billing-restored-") && said.contains("That group is a hold"), "{said}");
+}
+
+#[test]
+fn a_drill_leaves_the_record_of_a_real_restore_for_releases_that_know_no_drills() {
+    let site = Site::new();
+    site.weir("up --dir original --machines 1 --workers 0 --partitions 1");
+    site.weir("backup --dir original --to backup");
+    for (dir, option) in [("real", ""), ("first", "--drill"), ("second", "--drill")] {
+        site.weir(&format!("restore --dir {dir} --from backup {option}"));
+        site.destroy(dir);
+    }
+    let names = Vec::from_iter(fs::read_dir(site.path("backup")).unwrap().map(|it| it.unwrap().file_name()));
+    let count = |kind| names.iter().filter(|name| name.to_str().unwrap().starts_with(kind)).count();
+    assert_eq!((count("incarnation-"), count("drill-")), (1, 1), "{names:?}");
+}

@@ -4,8 +4,7 @@ use std::path::{Path, PathBuf};
 use std::rc::Rc;
 
 use anyhow::{Context, Result, bail, ensure};
-use bytes::Bytes;
-use weir::program::{OBSOLETE, OWN_IMAGE};
+use weir::program::OWN_IMAGE;
 use weir::{Connections, S3Objects};
 use weir_backup::{Backup, Heir, Place, Restore, Summary};
 use weir_catalog::JobQuery;
@@ -41,8 +40,6 @@ pub struct RestoreOptions {
     pub trusts_copy: bool,
     /// The backup may lack objects that the original's bucket had lost.
     pub accepts_lost_objects: bool,
-    /// See [`Heir::program`]. Its file is on this computer.
-    pub program: Option<Program>,
 }
 
 impl RestoreOptions {
@@ -50,19 +47,22 @@ impl RestoreOptions {
     pub(crate) fn heir(&self, backup: &Backup, attempt: u64, is_deleted: bool) -> Heir {
         let RestoreOptions { takes_over, jumps, is_drill, trusts_copy, accepts_lost_objects, .. } = *self;
         let register = computer::register(backup.host(), backup.cluster().realm().mark());
-        // The original's clients are still waiting for the restore that this only rehearses.
-        let is_rehearsal = is_drill || jumps && backup.summary().is_final || backup.is_copy_of_final() && !trusts_copy;
         Heir {
             takes_over,
-            replaces: takes_over || is_deleted && !is_rehearsal,
+            replaces: takes_over || is_deleted && !self.is_rehearsal(backup),
             jumps,
             is_drill,
             trusts_copy,
             accepts_lost_objects,
-            program: self.program.clone(),
             attempt,
             register,
         }
+    }
+
+    /// Whether the new cluster is only a trial: a drill, or not the restore that the original's clients are waiting for.
+    fn is_rehearsal(&self, backup: &Backup) -> bool {
+        let is_doubted = backup.is_copy_of_final() && !self.trusts_copy;
+        self.is_drill || is_doubted || backup.awaits_successor() && (self.jumps || backup.is_older())
     }
 }
 
@@ -74,19 +74,11 @@ fn is_in_place(backup: &Backup, config: &Config) -> bool {
     backup.circumstances().folder.is_none() && brokers.any(|it| own.contains(&it.address(Role::Log)))
 }
 
-fn release_in(backup: &Backup) -> Release {
-    JobRelease.answer_for(JobId::FIRST, backup.catalog())
-}
-
-/// Fails unless the job of `backup` runs a file, which another can replace.
-fn check_has_program(backup: &Backup) -> Result<()> {
-    let Release { program, next, .. } = release_in(backup);
-    ensure!(backup.catalog().plan.wanted.workers() > 0, "the backup has no job. Nothing was changed. Leave out --job");
-    ensure!(
-        program.iter().chain(&next).all(|program| program.plan.is_none()),
-        "the backup's job is in SQL, which `weir` itself runs. Nothing was changed. Leave out --job"
-    );
-    Ok(())
+/// Whether the job's program cannot run beside this release. Only its copy in the machine's folder `dir` can tell.
+fn has_obsolete_program(backup: &Backup, dir: &Path) -> bool {
+    let Release { program, next, .. } = JobRelease.answer_for(JobId::FIRST, backup.catalog());
+    let mut copies = program.iter().chain(&next).flat_map(|program| copy_of(program, dir));
+    copies.any(|copy| is_obsolete(&copy).unwrap_or(false))
 }
 
 /// What a restore has made.
@@ -102,6 +94,8 @@ pub struct Restored {
     pub own_group: Option<String>,
     /// Whether [`COPY_OF_FINAL`] applies.
     pub is_doubted: bool,
+    /// Whether the job's program is too old to run, so that the job waits for another.
+    pub awaits_upgrade: bool,
     /// Whether an earlier run of the command had done all of this.
     pub is_repeat: bool,
 }
@@ -118,8 +112,6 @@ pub(crate) struct Filling<'a> {
     /// What the new cluster would take from others, unless the operator has allowed that.
     shared: Vec<Shared>,
     own_group: Option<String>,
-    /// See [`Heir::program`].
-    program: Option<Program>,
     is_doubted: bool,
     keeps_machines: bool,
 }
@@ -150,12 +142,10 @@ impl<'a> Filling<'a> {
             config.workers() > 0 || backup.catalog().plan.wanted.workers() == 0,
             "the backup has a job, which needs at least one worker. Nothing was changed"
         );
-        if heir.program.is_some() {
-            check_has_program(backup)?;
-        }
         let kept = backup.catalog().plan.settings.as_ref().context("the cluster was never founded")?;
         let (settings, original) = Settings::from_catalog(kept);
-        let systems = Systems { original, catalog: backup.catalog() };
+        let latest = Settings::from_catalog(backup.newest_catalog().plan.settings.as_ref().unwrap_or(kept)).1;
+        let systems = Systems { original, latest, catalog: backup.catalog() };
         let stores = config.machines_with(Role::Store).map(|it| (it.name.clone(), it.address(Role::Store))).collect();
         let found = |connections: &Connections| {
             let mut founding = Found { settings: kept.clone(), ..config.founding()? };
@@ -186,7 +176,7 @@ impl<'a> Filling<'a> {
             Some(Shared::WithForerunner(_)) => heir.takes_over,
         };
         if !keeps_group {
-            connections = systems.with_own_group(connections, restore.mark());
+            connections = systems.with_own_group(connections, restore.mark(), !heir.jumps);
             own_group = connections.kafka.as_ref().and_then(|kafka| kafka.group.clone());
             (restore, founding) = found(&connections)?;
         }
@@ -195,7 +185,7 @@ impl<'a> Filling<'a> {
         let s3 = connections.s3.as_ref().filter(|_| voters.iter().any(|(voter, _)| voter.slot == 0));
         let bucket = s3.map(|s3| Place::bucket(backup.host(), Rc::new(S3Objects::new(s3))));
         let shared = if heir.takes_over { Vec::new() } else { systems.shared(&connections) };
-        let is_doubted = backup.is_copy_of_final() && !heir.trusts_copy && !heir.jumps;
+        let is_doubted = backup.is_copy_of_final() && !backup.is_older() && !heir.trusts_copy && !heir.jumps;
         let filling = Filling {
             backup,
             restore,
@@ -205,7 +195,6 @@ impl<'a> Filling<'a> {
             bucket,
             shared,
             own_group,
-            program: heir.program,
             is_doubted,
             keeps_machines,
         };
@@ -242,7 +231,7 @@ impl<'a> Filling<'a> {
     pub async fn fill(self) -> Result<Restored> {
         // The others fetch them from the first.
         self.write_programs(&self.machines[0].1).await?;
-        self.refuse_obsolete_program(&self.machines[0].1)?;
+        let awaits_upgrade = has_obsolete_program(self.backup, &self.machines[0].1);
         let stores = self.machines.iter().filter(|(machine, _)| machine.roles.contains(&Role::Store));
         let stores = stores.map(|(machine, dir)| (machine.name.as_str(), real::folder(&dir.join(Role::Store.name()))));
         self.restore.fill_stores(&Vec::from_iter(stores)).await?;
@@ -273,6 +262,7 @@ impl<'a> Filling<'a> {
             mark: restore.mark(),
             own_group,
             is_doubted,
+            awaits_upgrade,
             is_repeat: false,
         })
     }
@@ -284,30 +274,13 @@ impl<'a> Filling<'a> {
         let is_lacking =
             |program: &Program| program.digest != own && !copy_of(program, dir).is_ok_and(|it| it.exists());
         for program in self.backup.programs().filter(is_lacking) {
-            write_copy(&program, self.backup.read_program(&program).await?, dir).await?;
+            let (file, copy) = (self.backup.read_program(&program).await?, copy_of(&program, dir)?);
+            let (folder, name) = copy.parent().zip(copy.file_name()).expect("a copy lies in a folder");
+            std::fs::create_dir_all(folder)?;
+            real::folder(folder).create(&name.to_string_lossy()).await?.append(vec![file], Durability::Synced).await?;
+            crate::private::restrict(&copy)?;
+            copy.ancestors().take(3).try_for_each(crate::sync_parent)?;
         }
-        let Some(program) = self.program.as_ref().filter(|program| is_lacking(program)) else { return Ok(()) };
-        let file = std::fs::read(&program.path).with_context(|| format!("cannot read {}", program.path))?;
-        write_copy(program, file.into(), dir).await
-    }
-
-    /// Only the program itself can say what it was built with, so this needs its copy in `dir`.
-    fn refuse_obsolete_program(&self, dir: &Path) -> Result<()> {
-        let Release { program, next, .. } = release_in(self.backup);
-        let mut copies = program.iter().chain(&next).flat_map(|program| copy_of(program, dir));
-        ensure!(
-            self.program.is_some() || !copies.any(|copy| is_obsolete(&copy).unwrap_or(false)),
-            "{OBSOLETE}. Nothing was restored. Build the job again, and add --job PATH. For billing, PATH is this `weir`"
-        );
         Ok(())
     }
-}
-
-async fn write_copy(program: &Program, file: Bytes, dir: &Path) -> Result<()> {
-    let copy = copy_of(program, dir)?;
-    let (folder, name) = copy.parent().zip(copy.file_name()).expect("a copy lies in a folder");
-    std::fs::create_dir_all(folder)?;
-    real::folder(folder).create(&name.to_string_lossy()).await?.append(vec![file], Durability::Synced).await?;
-    crate::private::restrict(&copy)?;
-    Ok(copy.ancestors().take(3).try_for_each(crate::sync_parent)?)
 }

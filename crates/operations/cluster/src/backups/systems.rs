@@ -5,6 +5,7 @@ use std::collections::BTreeSet;
 use anyhow::{Result, ensure};
 use weir::Connections;
 use weir_catalog::Catalog;
+use weir_catalog::log::HOLD_PREFIX;
 
 const BUCKET: &str = "bucket";
 const GROUP: &str = "group";
@@ -14,6 +15,8 @@ const RESTORED: &str = "-restored-";
 /// Those of a backup's cluster, and those that it has left to its own forerunners.
 pub(crate) struct Systems<'a> {
     pub original: Connections,
+    /// Those that it had moved to by the backup's newest moment.
+    pub latest: Connections,
     pub catalog: &'a Catalog,
 }
 
@@ -27,6 +30,11 @@ pub(crate) enum Shared {
 }
 
 impl Systems<'_> {
+    /// Those of a running cluster.
+    pub fn of(original: Connections, catalog: &Catalog) -> Systems<'_> {
+        Systems { latest: original.clone(), original, catalog }
+    }
+
     /// A checkpoint means something only to the systems that it was made with, so none can be added.
     pub fn replaced_by(&self, given: &Connections) -> Result<Connections> {
         fn replace<T: Clone>(name: &str, original: &Option<T>, given: &Option<T>) -> Result<Option<T>> {
@@ -59,14 +67,21 @@ impl Systems<'_> {
         if self.catalog.incarnations.left_systems.contains(&name) {
             return Some(Shared::WithForerunner(kind));
         }
-        names(&self.original).any(|(_, own)| own == name).then_some(Shared::WithOriginal(kind))
+        self.of_original().any(|own| own == name).then_some(Shared::WithOriginal(kind))
+    }
+
+    fn of_original(&self) -> impl Iterator<Item = String> {
+        names(&self.original).chain(names(&self.latest)).map(|(_, name)| name)
     }
 
     /// `new` with a group that only the cluster with this `mark` has. It begins alike, so the same rights cover it.
-    pub fn with_own_group(&self, mut new: Connections, mark: u64) -> Connections {
+    ///
+    /// A hold outlasts its reader, so only a cluster that `is_lasting` gets one.
+    pub fn with_own_group(&self, mut new: Connections, mark: u64, is_lasting: bool) -> Connections {
         if let Some(kafka) = &mut new.kafka {
             // A program of 0.2.0 names its witness groups alike in every incarnation, unless it has a group to go by.
             let stem = kafka.group.as_deref().unwrap_or("weir-witness").split(RESTORED).next();
+            let stem = stem.map(|stem| if is_lasting { stem } else { stem.trim_start_matches(HOLD_PREFIX) });
             kafka.group = stem.map(|stem| format!("{stem}{RESTORED}{:08x}", mark >> 32));
         }
         new
@@ -74,7 +89,7 @@ impl Systems<'_> {
 
     /// What a cluster with the `new` ones leaves to all of its forerunners.
     pub fn left_by(&self, new: &Connections) -> BTreeSet<String> {
-        let [original, new] = [&self.original, new].map(|it| BTreeSet::from_iter(names(it).map(|(_, name)| name)));
+        let (original, new) = (self.of_original().collect(), BTreeSet::from_iter(names(new).map(|(_, name)| name)));
         &(&self.catalog.incarnations.left_systems | &original) - &new
     }
 }

@@ -2,7 +2,12 @@
 //!
 //! Only the place where the machines run tells the two apart.
 
-use std::path::Path;
+use std::ffi::OsString;
+use std::fs::{self, File};
+use std::io::Read;
+use std::os::unix::ffi::{OsStrExt, OsStringExt};
+use std::os::unix::fs::{FileExt, MetadataExt};
+use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use anyhow::{Result, bail};
@@ -10,9 +15,10 @@ use futures::future::join_all;
 use weir::program::OWN_IMAGE;
 use weir_runtime::real;
 
-use super::{HOST, LocalCluster};
+use super::{CONFIG_FILE, HOST, LocalCluster};
 use crate::machine::{PROCESSES_PATH, is_folder, is_in_use};
-use crate::{Config, Machine, Peers, Process};
+use crate::process::ProcessTable;
+use crate::{Config, Machine, Peers, Process, computer};
 
 const PATIENCE: Duration = Duration::from_secs(5);
 
@@ -57,6 +63,32 @@ impl LocalCluster {
         });
         // Another command may have started this folder's own machines meanwhile.
         signs.into_iter().flatten().next().filter(|_| self.processes().is_empty())
+    }
+
+    /// Fails if a copy's machines have been started, even if they do not listen yet. No other folder starts any for as long
+    /// as the result is kept, so the two never form one cluster.
+    pub(super) fn take_turn_to_start(&self) -> Result<Option<File>> {
+        // Only clusters that would compete for a port take turns.
+        let network = fs::metadata("/proc/self/ns/net").map_or(0, |namespace| namespace.ino());
+        let name = format!("started-{}-{network}", self.file.machines[0].ports.internal);
+        let open = || {
+            let path = computer::folder_for(self.file.id.realm().mark())?.join(name);
+            let mut note = File::options().read(true).write(true).create(true).truncate(false).open(path)?;
+            let mut last = Vec::new();
+            note.lock().and_then(|()| note.read_to_end(&mut last))?;
+            anyhow::Ok((note, PathBuf::from(OsString::from_vec(last))))
+        };
+        // A cluster must start even if that folder cannot be had.
+        let Ok((note, last)) = open() else { return Ok(None) };
+        if last != self.dir {
+            let running = ProcessTable::read().local_machines_in(&last).into_iter().next();
+            // Another cluster may have that path by now.
+            let is_same = |file: Config| (file.id, file.deployment) == (self.file.id, self.file.deployment);
+            let running = running.filter(|_| Config::load(&last.join(CONFIG_FILE)).is_ok_and(is_same));
+            self.refuse(running.map(|machine| format!("{machine} runs in {}", last.display())))?;
+            _ = note.set_len(0).and_then(|()| note.write_all_at(self.dir.as_os_str().as_bytes(), 0));
+        }
+        Ok(Some(note))
     }
 
     pub(super) fn refuse_copy(&self) -> Result<()> {

@@ -26,6 +26,8 @@ struct Receipt {
     mark: u64,
     own_group: Option<String>,
     is_doubted: bool,
+    #[serde(default)]
+    awaits_upgrade: bool,
 }
 
 impl Receipt {
@@ -35,8 +37,9 @@ impl Receipt {
     }
 
     fn write(dir: &Path, request: u64, restored: &Restored) -> Result<()> {
-        let Restored { succession, mark, own_group, is_doubted, .. } = restored.clone();
-        let receipt = serde_json::to_vec(&Receipt { request, succession, mark, own_group, is_doubted })?;
+        let Restored { succession, mark, own_group, is_doubted, awaits_upgrade, .. } = restored.clone();
+        let receipt =
+            serde_json::to_vec(&Receipt { request, succession, mark, own_group, is_doubted, awaits_upgrade })?;
         fs::write(dir.join(RECEIPT_FILE), receipt)?;
         Ok(fs::File::open(dir.join(RECEIPT_FILE))?.sync_all()?)
     }
@@ -44,13 +47,14 @@ impl Receipt {
     fn find(dir: &Path, request: u64, backup: &Backup) -> Option<Restored> {
         let receipt: Receipt = serde_json::from_slice(&fs::read(dir.join(RECEIPT_FILE)).ok()?).ok()?;
         let is_answer = receipt.request == request && LocalCluster::exists(dir);
-        let Receipt { succession, mark, own_group, is_doubted, .. } = receipt;
+        let Receipt { succession, mark, own_group, is_doubted, awaits_upgrade, .. } = receipt;
         is_answer.then(|| Restored {
             summary: backup.summary(),
             succession,
             mark,
             own_group,
             is_doubted,
+            awaits_upgrade,
             is_repeat: true,
         })
     }

@@ -32,7 +32,16 @@ impl LocalCluster {
     }
 
     /// Like [`LocalCluster::up`]. It stops waiting if `check` finds fault with a status.
-    pub fn up_checking(&self, mut check: impl FnMut(&Status) -> Result<()>) -> Result<Status> {
+    pub fn up_checking(&self, check: impl FnMut(&Status) -> Result<()>) -> Result<Status> {
+        self.bring_up(false, check)
+    }
+
+    /// Like [`LocalCluster::up`], for a cluster whose job is known to wait for the operator.
+    pub fn up_without_job(&self) -> Result<Status> {
+        self.bring_up(true, |_| Ok(()))
+    }
+
+    fn bring_up(&self, job_waits: bool, mut check: impl FnMut(&Status) -> Result<()>) -> Result<Status> {
         // Without them, machines that serve would seem to be down.
         self.config.operator_credentials()?;
         ports::renew(&self.dir, &self.config.machines)?;
@@ -40,12 +49,13 @@ impl LocalCluster {
         // A restore that was killed at its very end must not pass for unfinished once its cluster has run.
         _ = std::fs::remove_file(self.dir.join(machine::UNFINISHED_FILE));
         let started = self.start_missing()?;
-        self.wait_for_machines(&started, &mut check, |status| status.unready_stores == 0)?;
+        self.wait_for_machines(&started, job_waits, &mut check, |status| status.unready_stores == 0)?;
         if self.config.settings.job.is_none() {
             self.create_topics()?;
         }
-        let mut status = self.wait_for_machines(&started, &mut check, |status| {
-            !status.is_copying && (self.config.workers() == 0 || status.awaits_import || status.epoch > Some(0))
+        let mut status = self.wait_for_machines(&started, job_waits, &mut check, |status| {
+            !status.is_copying
+                && (job_waits || self.config.workers() == 0 || status.awaits_import || status.epoch > Some(0))
         })?;
         status.excuse_silence_of(&started);
         _ = std::fs::remove_file(self.dir.join(super::restore::RECEIPT_FILE));
@@ -60,6 +70,7 @@ impl LocalCluster {
     /// Like [`LocalCluster::start`], with more in the environment of the machine's processes, like `WEIR_CRASH_AT`.
     pub fn start_with(&self, machine: &str, environment: &[(&str, &str)]) -> Result<()> {
         let dir = self.dir.join(&self.current_config().machine(machine)?.name);
+        let _turn = self.take_turn_to_start()?;
         let log = machine::open_log(&dir, Role::Machine.name())?;
         // Nobody edits a local cluster's file, whose machines may all have been removed.
         let plan = super::last_known_plan(&self.file, &self.dir);
@@ -123,6 +134,7 @@ impl LocalCluster {
     fn wait_for_machines(
         &self,
         machines: &[Machine],
+        job_waits: bool,
         mut check: impl FnMut(&Status) -> Result<()>,
         condition: impl Fn(&Status) -> bool,
     ) -> Result<Status> {
@@ -140,29 +152,38 @@ impl LocalCluster {
             if let Some(closure) = status.closed.as_ref().filter(|_| !opens()) {
                 return Some(Err(anyhow!("the machines are up, but {closure}")));
             }
-            if let Some(refusal) = lasting_refusal(&status) {
-                return Some(Err(anyhow!(
-                    "the cluster is up, but its job {refusal}\nIt keeps trying: see `weir status`"
-                )));
-            }
-            let mut refusals = machines.iter().filter(|_| status.job.is_none()).map(|it| self.refusal_of_program(it));
-            if let Some(Some(line)) = refusals.find(|line| line.is_some() && !old_refusals.contains(line)) {
-                return Some(Err(anyhow!("the cluster is up, but {}", &line[line.find(REFUSED).unwrap_or(0)..])));
-            }
-            if let Some(lack) =
-                status.problems.iter().find(|it| it.starts_with(&format!("{UNSOUND_PROGRAM} is missing")))
+            if let Some(hindrance) =
+                (!job_waits).then(|| self.hindrance_of_job(machines, &status, &old_refusals)).flatten()
             {
-                return Some(Err(anyhow!(
-                    "the cluster is up, but not all of its job. {lack}\nIt keeps trying: see `weir status`"
-                )));
+                return Some(Err(anyhow!("the cluster is up, but {hindrance}")));
             }
-            let is_serving = |machine: &Machine| !status.ailments.contains_key(&machine.name) && takes_clients(machine);
+            let is_serving = |machine: &Machine| {
+                (job_waits || !status.ailments.contains_key(&machine.name)) && takes_clients(machine)
+            };
             (status.epoch.is_some() && machines.iter().all(is_serving) && condition(&status)).then_some(Ok(status))
         });
         outcome.with_context(|| {
             let (logs, status) = (self.log_tails(3), self.status());
             format!("the cluster does not serve after {PATIENCE:?}. Its logs end:\n{logs}\n{status}")
         })?
+    }
+
+    /// What keeps the job from running, if waiting would only hide that.
+    fn hindrance_of_job(
+        &self,
+        machines: &[Machine],
+        status: &Status,
+        old_refusals: &[Option<String>],
+    ) -> Option<String> {
+        if let Some(refusal) = lasting_refusal(status) {
+            return Some(format!("its job {refusal}\nIt keeps trying: see `weir status`"));
+        }
+        let mut refusals = machines.iter().filter(|_| status.job.is_none()).map(|it| self.refusal_of_program(it));
+        if let Some(Some(line)) = refusals.find(|line| line.is_some() && !old_refusals.contains(line)) {
+            return Some(line[line.find(REFUSED).unwrap_or(0)..].to_owned());
+        }
+        let lack = status.problems.iter().find(|it| it.starts_with(&format!("{UNSOUND_PROGRAM} is missing")))?;
+        Some(format!("not all of its job. {lack}\nIt keeps trying: see `weir status`"))
     }
 
     /// The last line, with its time, in which the coordinator of `machine` has lately refused the job.

@@ -3,7 +3,7 @@
 use std::rc::Rc;
 
 use bytes::Bytes;
-use weir_backup::{Backup, Heir, Place, Restore};
+use weir_backup::{Backup, Heir, Keep, Place, Restore};
 use weir_catalog::extents::{BLOCK_BYTES, Census, ExtentId, ListOffloaded, Span};
 use weir_catalog::job::LatestCheckpoint;
 use weir_catalog::plan::ReadPlan;
@@ -70,6 +70,23 @@ fn they_are_reported_and_a_backup_goes_on_and_says_what_it_lacks() {
     };
     check_seeds(0..6, story);
     PlantedBug::new("backup-takes-cut-objects", "passes for whole").assert_caught(0..3, story);
+}
+
+#[test]
+fn a_check_finds_an_older_moment_that_lacks_them() {
+    check_seeds(0..3, async |simulation| {
+        let trial = offloading_from_stores(&simulation).await;
+        until_all_has_moved(&simulation, &trial).await;
+        let place = Place::bucket(&simulation.host(), Rc::new(SimulatedBucket::new(&simulation)));
+        let object = objects(&trial).await.into_iter().find(|it| it.length > BLOCK_BYTES).unwrap();
+        spoil(&trial, object, simulation.seed());
+        let keep = Keep { schedule: "1s:1h".parse().unwrap(), deletes: false };
+        for _ in 0..2 {
+            copier_of(&trial.cluster, place.clone()).keeping(Some(keep.clone())).once().await.unwrap();
+        }
+        let verdict = Backup::check(&place).await.err().expect("every moment passes for sound").to_string();
+        assert!(verdict.starts_with("1 of the older moments"), "{verdict}");
+    });
 }
 
 #[test]
