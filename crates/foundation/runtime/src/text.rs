@@ -3,7 +3,7 @@
 //! Each error names the file.
 
 use std::fs::File;
-use std::io::{self, BufRead, BufReader, Read};
+use std::io::{self, BufRead, BufReader, Read, Write};
 use std::path::Path;
 
 use encoding_rs_io::DecodeReaderBytesBuilder;
@@ -37,6 +37,19 @@ pub fn read(path: &Path) -> io::Result<String> {
 /// All of the file but the line endings at its end.
 pub fn read_password(path: &Path) -> io::Result<String> {
     Ok(read(path)?.trim_end_matches(['\r', '\n']).to_owned())
+}
+
+/// Adds `text` to the end of the file, in the encoding and with the line endings that it has, and syncs that.
+pub fn append(path: &Path, text: &str) -> io::Result<()> {
+    let text = if read(path)?.contains("\r\n") { text.replace('\n', "\r\n") } else { text.to_owned() };
+    let bytes = match std::fs::read(path)?[..] {
+        [0xff, 0xfe, ..] => text.encode_utf16().flat_map(u16::to_le_bytes).collect(),
+        [0xfe, 0xff, ..] => text.encode_utf16().flat_map(u16::to_be_bytes).collect(),
+        _ => text.into_bytes(),
+    };
+    let mut file = File::options().append(true).open(path)?;
+    file.write_all(&bytes)?;
+    file.sync_all()
 }
 
 /// For PEM, whose comments may be in any encoding.

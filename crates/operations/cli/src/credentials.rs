@@ -1,7 +1,5 @@
 //! The commands that make and renew certificates.
 
-use std::fs::File;
-use std::io::Write;
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
@@ -122,9 +120,7 @@ fn create(path: &Path, original: Option<&Path>, names: Names) -> Result<()> {
 
 /// Appends, so that the operator's comments stay.
 fn add_section(path: &Path) -> std::io::Result<()> {
-    let mut file = File::options().append(true).open(path)?;
-    file.write_all(format!("\n[security]\ncredentials = {:?}\n", Security::default().credentials).as_bytes())?;
-    file.sync_all()
+    weir_runtime::text::append(path, &format!("\n[security]\ncredentials = {:?}\n", Security::default().credentials))
 }
 
 impl Place {

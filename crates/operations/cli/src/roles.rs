@@ -161,8 +161,10 @@ async fn log(host: Host, meta: Meta, config: &Config) -> Result<()> {
 
 async fn ledger(host: Host, meta: Meta, _: &Config) -> Result<()> {
     let address = own_address(&meta);
-    let resolved = tokio::net::lookup_host(address.to_string()).await.ok().and_then(|mut found| found.next());
-    let settings = weir_sql::Settings::new(resolved.with_context(|| format!("cannot resolve {address}"))?);
+    // The node listens only once it can answer. So this finds the address that can be had, and lets go of it.
+    let found = real::listen_on(&address, host.credentials().is_some()).await.and_then(|it| it.local_addr());
+    let advice = || format!("cannot listen on {address}: stop what uses that port, or change `ports.ledger`");
+    let settings = weir_sql::Settings::new(found.with_context(advice)?);
     // The store goes by the same measure. The twentieth is for the producers themselves.
     let stored = weir_cluster::machine::bytes_in(&std::path::Path::new("..").join(Role::Store.name()));
     let capacity = stored + weir_cluster::machine::bytes_in(".".as_ref()) + host.disk().free_bytes().await.unwrap_or(0);
@@ -173,8 +175,7 @@ async fn ledger(host: Host, meta: Meta, _: &Config) -> Result<()> {
     let store = Store::new(host.clone(), meta.clone()).with_bucket(weir::S3Objects::of_cluster).with_cache(capacity);
     let _publishing = host.spawn(publish_metrics(settings.metrics.registry()));
     let Err(error) = weir_sql::serve(host, meta, store, settings).await;
-    Err(error)
-        .with_context(|| format!("cannot listen on {address}: stop what uses that port, or change `ports.ledger`"))
+    Err(error).with_context(advice)
 }
 
 fn own_address(meta: &Meta) -> Address {

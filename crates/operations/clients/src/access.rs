@@ -3,10 +3,13 @@
 use std::ops::Deref;
 use std::path::PathBuf;
 
-use anyhow::Result;
+use anyhow::{Context, Result};
+use tokio::io::{AsyncRead, AsyncWrite};
+use tokio::net::TcpStream;
 use tokio::task::AbortHandle;
 use tokio_postgres::NoTls;
 use tokio_postgres::config::SslMode;
+use tokio_postgres::tls::MakeTlsConnect;
 use tokio_postgres_rustls::MakeRustlsConnect;
 use weir_kafka::{Client, Mechanism, OutsideKafka, Sasl};
 use weir_runtime::{Address, Credentials, Host, Tls, TlsFiles};
@@ -72,18 +75,31 @@ impl Access {
         login: Option<(String, String)>,
         node: &Address,
     ) -> Result<LedgerConnection> {
+        let stream = TcpStream::connect((node.host.as_str(), node.port)).await.context("error connecting to server")?;
+        stream.set_nodelay(true)?;
+        self.connect_to_ledger_over(stream, login, node).await
+    }
+
+    /// The same, over a `stream` that leads to the `node` already.
+    pub async fn connect_to_ledger_over<Stream: AsyncRead + AsyncWrite + Unpin + Send + 'static>(
+        &self,
+        stream: Stream,
+        login: Option<(String, String)>,
+        node: &Address,
+    ) -> Result<LedgerConnection> {
         let mut settings = tokio_postgres::Config::new();
-        settings.host(&node.host).port(node.port).user("weir").dbname("weir");
+        settings.user("weir").dbname("weir");
         let Some(mut files) = self.tls() else {
-            let (client, connection) = settings.connect(NoTls).await?;
+            let (client, connection) = settings.connect_raw(stream, NoTls).await?;
             return Ok(LedgerConnection { client, task: tokio::spawn(connection).abort_handle() });
         };
         if let Some((user, password)) = login {
             settings.user(user).password(password);
             files = TlsFiles { ca_file: files.ca_file, ..TlsFiles::default() };
         }
-        let tls = MakeRustlsConnect::new(Tls::load(&files)?.config());
-        let (client, connection) = settings.ssl_mode(SslMode::Require).connect(tls).await?;
+        let mut tls = MakeRustlsConnect::new(Tls::load(&files)?.config());
+        let tls = MakeTlsConnect::<Stream>::make_tls_connect(&mut tls, &node.host)?;
+        let (client, connection) = settings.ssl_mode(SslMode::Require).connect_raw(stream, tls).await?;
         Ok(LedgerConnection { client, task: tokio::spawn(connection).abort_handle() })
     }
 

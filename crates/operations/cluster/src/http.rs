@@ -4,11 +4,11 @@ use std::net::Ipv6Addr;
 use std::time::Duration;
 use std::{fmt, io};
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use hyper::client::conn::http1;
 use hyper_util::rt::TokioIo;
-use reqwest::header::HOST;
-use reqwest::{Body, Method, RequestBuilder, Response};
+use reqwest::header::{CONNECTION, HOST, UPGRADE};
+use reqwest::{Body, Method, RequestBuilder, Response, StatusCode, Upgraded};
 use rustls::ClientConfig;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
@@ -51,6 +51,17 @@ impl Peers {
     /// Like [`Peers::post`], for an answer that is not JSON.
     pub(crate) async fn fetch(&self, machine: &Machine, path: &str, body: &impl Serialize) -> Option<Vec<u8>> {
         Some(self.send(machine, self.request(machine, Method::POST, path).json(body)).await?.bytes().await.ok()?.into())
+    }
+
+    /// A connection that the console of `machine` has switched to another `protocol`, unless that has no such `path`.
+    pub async fn upgrade(&self, machine: &Machine, path: &str, protocol: &str) -> Result<Option<Upgraded>> {
+        let request = self.request(machine, Method::GET, path).header(CONNECTION, "upgrade").header(UPGRADE, protocol);
+        let response = send_with_proof(request, self.realm, machine).await?;
+        match response.status() {
+            StatusCode::SWITCHING_PROTOCOLS => Ok(Some(response.upgrade().await?)),
+            StatusCode::NOT_FOUND => Ok(None),
+            status => bail!("its console answers {status}"),
+        }
     }
 
     /// Why `machine` and this computer reject each other, if they do. The caller limits the time.
@@ -131,7 +142,7 @@ async fn send_within(request: RequestBuilder, realm: Realm, machine: &Machine) -
     *request.uri_mut() = url.path_and_query().context("the URL has no path")?.clone().into();
     let (mut sender, connection) = http1::handshake(TokioIo::new(stream)).await?;
     // It ends when the answer has been read, or is no longer wanted.
-    tokio::spawn(connection);
+    tokio::spawn(connection.with_upgrades());
     Ok(sender.send_request(request).await?.map(Body::wrap).into())
 }
 

@@ -2,7 +2,7 @@
 
 use std::fs::{self, Permissions};
 use std::io;
-use std::os::unix::fs::PermissionsExt;
+use std::os::unix::fs::{MetadataExt, PermissionsExt, lchown};
 use std::path::Path;
 
 use rustix::fs::Mode;
@@ -33,6 +33,36 @@ pub(crate) fn restrict(path: &Path) -> io::Result<()> {
         Err(error) if error.kind() == io::ErrorKind::PermissionDenied => Ok(()),
         outcome => outcome,
     }
+}
+
+/// Gives all that root has made in `dir` to the owner of `dir`, whose service could not open it otherwise.
+pub(crate) fn hand_to_owner(dir: &Path) -> io::Result<()> {
+    let folder = dir.metadata()?;
+    if !rustix::process::geteuid().is_root() || folder.uid() == 0 {
+        return Ok(());
+    }
+    let mut paths = vec![dir.to_owned()];
+    // A store's folder may be a link to another disk. Any link is followed only to what that owner has already.
+    for entry in fs::read_dir(dir)? {
+        let path = entry?.path();
+        if path.is_symlink() && path.metadata().is_ok_and(|target| target.is_dir() && target.uid() == folder.uid()) {
+            paths.push(path);
+        }
+    }
+    while let Some(parent) = paths.pop() {
+        for entry in fs::read_dir(parent)? {
+            let (path, found) = entry.and_then(|entry| Ok((entry.path(), entry.metadata()?)))?;
+            // A file with a second name was not made here.
+            if path.ends_with("lost+found") || !found.is_dir() && found.nlink() > 1 {
+                continue;
+            }
+            if found.uid() == 0 {
+                lchown(&path, Some(folder.uid()), Some(folder.gid()))?;
+            }
+            paths.extend(found.is_dir().then_some(path));
+        }
+    }
+    Ok(rustix::fs::syncfs(fs::File::open(dir)?)?)
 }
 
 /// Warns if others may read the file at `path`, which holds a secret.

@@ -12,7 +12,11 @@ use crate::guard::{Guard, Peer};
 use crate::{Bridge, api, server};
 
 /// Serves one connection. A request that would have reached the machine gets the status 503.
-pub async fn serve_detached(stream: impl AsyncRead + AsyncWrite + Unpin, standing: Standing, users: Option<Users>) {
+pub async fn serve_detached(
+    stream: impl AsyncRead + AsyncWrite + Unpin + Send + 'static,
+    standing: Standing,
+    users: Option<Users>,
+) {
     let guard = Arc::new(Guard::new("localhost", Default::default(), users, None));
     let ticket = Arc::new(Connections::default().admit(Ipv4Addr::LOCALHOST.into()));
     _ = server::converse(stream, Peer { ticket, standing }, api::routes().into_router(guard, Bridge::to_nowhere()))

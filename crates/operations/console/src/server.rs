@@ -105,7 +105,11 @@ fn rank(ticket: Arc<Ticket>, standing: Standing) -> Peer {
     Peer { ticket, standing }
 }
 
-pub(crate) async fn converse(stream: impl AsyncRead + AsyncWrite + Unpin, peer: Peer, router: Router) -> Result<()> {
+pub(crate) async fn converse(
+    stream: impl AsyncRead + AsyncWrite + Unpin + Send + 'static,
+    peer: Peer,
+    router: Router,
+) -> Result<()> {
     let router = TowerToHyperService::new(router);
     let service = service_fn(move |mut request: Request<_>| {
         request.extensions_mut().insert(peer.clone());
@@ -114,5 +118,5 @@ pub(crate) async fn converse(stream: impl AsyncRead + AsyncWrite + Unpin, peer: 
     });
     let mut http = http1::Builder::new();
     http.timer(TokioTimer::new()).header_read_timeout(HEAD_PATIENCE).max_buf_size(LARGEST_HEAD_BYTES);
-    Ok(http.serve_connection(TokioIo::new(stream), service).await?)
+    Ok(http.serve_connection(TokioIo::new(stream), service).with_upgrades().await?)
 }

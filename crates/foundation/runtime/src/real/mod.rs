@@ -24,6 +24,7 @@ use rustix::time::{ClockId, clock_gettime};
 use network::Guard;
 #[doc(hidden)]
 pub use network::frames_in;
+pub use network::interfaces::{interfaces_of, listen_on};
 pub use network::keepalive::{Stall, watch_peer};
 pub use network::secret;
 pub use redirections::Redirections;

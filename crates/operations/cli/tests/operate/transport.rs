@@ -128,7 +128,7 @@ fn files_in(folder: &Path) -> impl Iterator<Item = PathBuf> + use<> {
 #[test]
 fn a_machine_listens_beyond_loopback_only_with_its_own_credentials_or_when_told() {
     let (dir, taken) = (tempfile::tempdir().unwrap(), TcpListener::bind("127.0.0.1:0").unwrap());
-    // The second is a name for loopback, and a machine that has a name listens on every interface.
+    // The second is a name, which need not resolve to loopback for ever.
     let hosts = ["192.0.2.1", "127.1", "localhost"].map(str::to_owned);
     let mut config = Config::spread(&hosts, 0, Spread::default(), Settings::default()).unwrap();
     config.machines.iter_mut().for_each(|machine| machine.ports.console = taken.local_addr().unwrap().port());

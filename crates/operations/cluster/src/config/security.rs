@@ -152,7 +152,7 @@ fn unasked_clear_text(connections: &Connections) -> impl Iterator<Item = (&'stat
         .filter(|(_, host)| !is_loopback(host) && !host.starts_with('/'))
 }
 
-/// A machine with any other name listens on all interfaces, whatever the name resolves to.
+/// Any other name may resolve to another address by the time that it is used.
 fn is_loopback(host: &str) -> bool {
     match host.parse::<IpAddr>() {
         Ok(address) => address.is_loopback(),

@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result};
 
-use super::ownership::Owner;
+use super::ownership::{Owner, is_folder};
 use crate::config::{Config, Machine, Node, Role};
 use crate::private;
 
@@ -70,6 +70,14 @@ impl Folder {
         private::make_folder(&home).with_context(|| format!("cannot create {}", home.display()))?;
         Ok(home)
     }
+}
+
+/// Ends a command that has written to `dir`, and may have been typed as root. Even one that has failed leaves files.
+pub(super) fn handing_over<T>(dir: &Path, outcome: Result<T>) -> Result<T> {
+    let handed = if is_folder(dir) { private::hand_to_owner(dir) } else { Ok(()) };
+    let value = outcome?;
+    handed.with_context(|| format!("cannot give the files in {} to its owner", dir.display()))?;
+    Ok(value)
 }
 
 /// Locks the folder of a machine, which must not be running.

@@ -100,6 +100,7 @@ pub fn run(
         config.check_exposure(machine)?;
         check_first_connections(&file, dir)?;
     }
+    check_host(&config, machine)?;
     let credentials = config.credentials(machine)?;
     let folder = Rc::new(Folder::take(dir, &config, machine)?);
     if plan != remembered_plan(dir) {
@@ -115,13 +116,13 @@ pub fn run(
 
     let ending = real::run_as(&folder.path, credentials, async |host| {
         let address = machine.address(Role::Machine);
-        let listener = TcpListener::bind((address.host.as_str(), address.port)).with_context(|| {
+        let listener = real::listen_on(&address, config.security.is_some()).await.with_context(|| {
             format!("cannot listen on {address}: stop what uses that port, or change `host` or `ports.console`")
         })?;
         tracing::info!("machine {name} is starting {} processes; its console is on {address}", machine.nodes().count());
         let site = Rc::new(Site::new(&host, &launcher, &plan, name, folder.clone(), config_path)?);
         tokio::select! {
-            outcome = console(site.clone(), listener) => outcome.map(|()| None),
+            outcome = console(site.clone(), listener.into_std()?) => outcome.map(|()| None),
             ending = converge::supervise(&site, &folder, &launcher, plan) => Ok(Some(ending)),
             never = site.follow_programs() => match never {},
             never = site.follow_moves() => match never {},
@@ -140,6 +141,11 @@ pub fn run(
     }
 }
 
+fn check_host(config: &Config, Machine { host, .. }: &Machine) -> Result<()> {
+    let found = real::run(".".as_ref(), async |_| real::interfaces_of(host, config.security.is_some()).await);
+    found.map(drop).with_context(|| format!("cannot listen on {host}"))
+}
+
 /// A machine that knows of no cluster yet may found one, with the outside systems of its `file`.
 fn check_first_connections(file: &Config, dir: &Path) -> Result<()> {
     if crate::config::remembered_version(dir).is_some() { Ok(()) } else { file.check_clear_text(&Default::default()) }
@@ -155,6 +161,7 @@ pub fn check(config_path: &Path, name: &str, dir: &Path, is_insecure: bool) -> R
         config.check_exposure(machine)?;
         check_first_connections(&file, dir)?;
     }
+    check_host(&config, machine)?;
     let answer = real::run_as(".".as_ref(), config.credentials(machine)?, async |host| {
         let voters = Voters::of(&host, &config.tool());
         let ask = async { (converge::next_plan(&host, &voters, None).await, voters.query(ListBuilds).await) };
@@ -208,6 +215,10 @@ pub fn format(config: &Config, name: &str, dir: &Path) -> Result<()> {
         config.check_founding_voters()?;
     }
     let folder = Folder::take(dir, config, machine)?;
+    folder::handing_over(dir, format_taken(config, machine, dir, &folder))
+}
+
+fn format_taken(config: &Config, machine: &Machine, dir: &Path, folder: &Folder) -> Result<()> {
     ensure!(
         !remembered_plan(dir).is_founded(),
         "cannot format {}: its machine has run in a cluster. Just start it with `weir machine`",

@@ -6,8 +6,8 @@ use std::path::Path;
 use anyhow::{Context, Result, ensure};
 use weir_catalog::plan::Duty;
 
-use super::folder::Folder;
-use super::ownership::holds_machine;
+use super::folder::{Folder, handing_over};
+use super::ownership::{holds_machine, is_folder};
 use super::programs;
 use crate::backups::{Backup, Filling, Location, RestoreOptions, Restored};
 use crate::config::{forget_plan, remembered_plan};
@@ -28,7 +28,10 @@ pub fn restore(file: &Config, name: &str, dir: &Path, from: &Location, options: 
         Ok(())
     };
     check_unused()?;
-    from.read(options.at_ms, async |backup| {
+    if !is_folder(dir) {
+        refuse_others_files(dir)?;
+    }
+    let restored = from.read(options.at_ms, async |backup| {
         let kept = as_the_backup_has_it(file, backup);
         if kept.is_none() {
             file.check_survival()?;
@@ -58,7 +61,21 @@ pub fn restore(file: &Config, name: &str, dir: &Path, from: &Location, options: 
         fs::remove_file(&unfinished)?;
         crate::sync_parent(&unfinished)?;
         Ok(restored)
-    })
+    });
+    handing_over(dir, restored)
+}
+
+/// A restore empties these folders, and so would delete what somebody else keeps there.
+fn refuse_others_files(dir: &Path) -> Result<()> {
+    for folder in [Role::Meta.name(), Role::Store.name(), programs::FOLDER].map(|name| dir.join(name)) {
+        let mut entries = fs::read_dir(&folder).into_iter().flatten().flatten();
+        ensure!(
+            dir.join(UNFINISHED_FILE).exists() || entries.all(|entry| entry.file_name() == "lost+found"),
+            "{} is not empty. Nothing was changed. Choose an empty folder",
+            folder.display()
+        );
+    }
+    Ok(())
 }
 
 /// The machines that the cluster had, if `file` is its own, and still lists one that was removed.

@@ -4,6 +4,7 @@ mod epochs;
 mod health;
 mod job;
 mod jobs;
+mod ledger;
 mod metrics;
 mod overview;
 mod pages;
@@ -21,6 +22,7 @@ const AREAS: &[fn(Routes) -> Routes] = &[
     health::routes,
     job::routes,
     jobs::routes,
+    ledger::routes,
     metrics::routes,
     overview::routes,
     pages::routes,

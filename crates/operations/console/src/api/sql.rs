@@ -1,9 +1,9 @@
-//! The page's SQL box. Statements go to a ledger node's PostgreSQL port, which changes nothing for anybody.
+//! The page's SQL box. Statements go to a ledger node, which changes nothing for anybody.
 
 use std::pin::pin;
 use std::time::Duration;
 
-use anyhow::{Context, anyhow};
+use anyhow::anyhow;
 use axum::extract::State;
 use axum::http::HeaderMap;
 use axum::{Extension, Json};
@@ -11,17 +11,14 @@ use futures::TryStreamExt;
 use serde::{Deserialize, Serialize};
 use tokio::time::timeout;
 use tokio_postgres::{Client, SimpleQueryMessage};
-use weir_clients::{Access, LedgerConnection};
-use weir_cluster::Role;
 
+use super::ledger::connect_to_ledger;
 use crate::guard::{Turn, User, claim};
-use crate::{Body, Bridge, Failure, Reply, Routes};
+use crate::{Body, Bridge, Reply, Routes};
 
 const MOST_ROWS: usize = 1000;
 const MOST_BYTES: usize = 1 << 20;
 const LONGEST_QUERY: Duration = Duration::from_secs(15);
-const CONNECT_PATIENCE: Duration = Duration::from_secs(2);
-const MOST_NODES_TRIED: usize = 4;
 
 pub(super) fn routes(routes: Routes) -> Routes {
     routes.query_as_user("/api/sql", run)
@@ -55,31 +52,6 @@ async fn run(
     let answer = timeout(LONGEST_QUERY + Duration::from_secs(1), query(&client, &question.sql)).await;
     let answer = answer.map_err(|_| anyhow!("the query took more than {LONGEST_QUERY:?}: use psql for it"))?;
     Ok(Json(answer.map_err(explain)?))
-}
-
-/// To this machine's node, or else another. Without a `login`, it has all rights.
-pub(super) async fn connect_to_ledger(
-    bridge: &Bridge,
-    login: Option<(String, String)>,
-) -> Result<LedgerConnection, Failure> {
-    let (access, nodes) = bridge
-        .ask(async |site| {
-            let (config, own) = (site.config(), site.machine().address(Role::Ledger));
-            let mut nodes = config.addresses(Role::Ledger);
-            nodes.sort_by_key(|node| *node != own);
-            (Access::from(site.host.credentials()), config.connections.postgres.is_none().then_some(nodes))
-        })
-        .await?;
-    let nodes = nodes.context("this job writes to PostgreSQL and not to Weir's ledger: ask that server")?;
-    let mut last = anyhow!("the cluster has none");
-    for node in nodes.iter().take(MOST_NODES_TRIED) {
-        match timeout(CONNECT_PATIENCE, access.connect_to_ledger_as(login.clone(), node)).await {
-            Ok(Ok(client)) => return Ok(client),
-            Ok(Err(error)) => last = error.context(node.to_string()),
-            Err(_) => last = anyhow!("{node} is silent"),
-        }
-    }
-    Err(Failure::unavailable(format!("no ledger node answers: {last:#}")))
 }
 
 async fn query(client: &Client, sql: &str) -> Result<Answer, tokio_postgres::Error> {

@@ -14,7 +14,8 @@ use weir_catalog::ledger::{ExpiryRefusal, FloorRule, Retain, TimeColumn, TimeUni
 use weir_clients::LedgerConnection;
 use weir_cluster::tables;
 
-use super::sql::{connect_to_ledger, rows_of};
+use super::ledger::connect_to_ledger;
+use super::sql::rows_of;
 use crate::{Body, Bridge, FIRST_JOB, Failure, ForJob, Intended, Reply, Routes};
 
 /// A command waits ten minutes for its answer.

@@ -3,6 +3,7 @@
 mod complaints;
 mod encrypted;
 mod frames;
+pub mod interfaces;
 pub mod keepalive;
 mod line;
 mod muffled;
@@ -14,41 +15,23 @@ use std::sync::Arc;
 
 use rustls::ClientConfig;
 use rustls::pki_types::ServerName;
-use tokio::net::{TcpListener, TcpSocket, TcpStream};
+use tokio::net::TcpStream;
 use tokio_rustls::TlsConnector;
 
 use encrypted::Socket;
+use interfaces::listen_on;
 use keepalive::{Stall, watch_peer};
 pub(super) use port::Guard;
 use port::Port;
 
 use crate::{Address, Connection, Credentials, Listener, Realm, Tls};
 
-/// All workers may call one process at once. Those that the kernel has no room for try again only after a second.
-const WAITING_CALLS: u32 = 4096;
-
 pub(super) async fn listen(address: &Address, largest: usize, guard: Option<Guard>) -> io::Result<Box<dyn Listener>> {
-    // A machine's own name often resolves to loopback on the machine itself, where nobody else could reach it.
-    let is_literal = address.host == "localhost" || address.host.parse::<std::net::IpAddr>().is_ok();
-    let interface = if is_literal { address.host.as_str() } else { "0.0.0.0" };
-    let listener = bind(interface, address.port)
+    let is_secured = matches!(guard, Some(Guard::Internal(..) | Guard::Public(_, Some(_))));
+    let listener = listen_on(address, is_secured)
         .await
         .map_err(|error| io::Error::new(error.kind(), format!("cannot listen on {address}: {error}")))?;
     Ok(Box::new(Port::new(listener, largest, guard)))
-}
-
-/// Listens on the first address of `interface` that can be had.
-async fn bind(interface: &str, port: u16) -> io::Result<TcpListener> {
-    let mut outcome = Err(io::ErrorKind::AddrNotAvailable.into());
-    for address in tokio::net::lookup_host((interface, port)).await? {
-        outcome = outcome.or_else(|_| {
-            let socket = if address.is_ipv4() { TcpSocket::new_v4() } else { TcpSocket::new_v6() }?;
-            socket.set_reuseaddr(true)?;
-            socket.bind(address)?;
-            socket.listen(WAITING_CALLS)
-        });
-    }
-    outcome
 }
 
 pub(super) async fn connect(address: &Address, largest_frame: usize) -> io::Result<Connection> {

@@ -25,8 +25,12 @@ pub fn one_machine(is_secure: bool) -> Layout {
 
 /// A request that trusts the cluster's authority, and proves nothing.
 pub fn request(cluster: &LocalCluster, method: Method, path: &str) -> RequestBuilder {
+    request_to(cluster, &cluster.config().machines[0], method, path)
+}
+
+pub fn request_to(cluster: &LocalCluster, machine: &Machine, method: Method, path: &str) -> RequestBuilder {
     let files = cluster.config().authority_file().map(|ca| TlsFiles { ca_file: Some(ca), ..TlsFiles::default() });
-    request_with(files, &cluster.config().machines[0], method, path)
+    request_with(files, machine, method, path)
 }
 
 /// A `POST` has a body that is not JSON though it says so, which no change will accept.
@@ -49,7 +53,7 @@ pub fn send(request: RequestBuilder) -> Answer {
     try_send(request).unwrap()
 }
 
-fn try_send(request: RequestBuilder) -> reqwest::Result<Answer> {
+pub fn try_send(request: RequestBuilder) -> reqwest::Result<Answer> {
     tokio::runtime::Builder::new_current_thread().enable_all().build().unwrap().block_on(async {
         let response = request.timeout(PATIENCE).send().await?;
         let (status, headers) = (response.status().as_u16(), response.headers().clone());
