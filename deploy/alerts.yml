@@ -103,6 +103,23 @@ groups:
           summary: "{{ $value }} stores are out of space."
           runbook: docs/runbook.md#a-full-disk
 
+      # The job goes on without its bucket for as long as the disks have room, so the lag does not show this.
+      - alert: WeirBucketFails
+        expr: max by (job) (weir_bucket_failing) > 0
+        for: 5m
+        labels: { severity: page }
+        annotations:
+          summary: The cluster's bucket fails, or has lost objects. `weir status` says which.
+          runbook: docs/s3.md#when-something-is-wrong
+
+      - alert: WeirHasNoBackup
+        expr: max by (job) (weir_quorum) == 1 unless max by (job) (weir_backup_age_seconds)
+        for: 1h
+        labels: { severity: ticket }
+        annotations:
+          summary: This cluster has never been backed up.
+          runbook: docs/backups.md#keeping-a-backup
+
       - alert: WeirBackupIsBehind
         expr: max by (job) (weir_backup_age_seconds) > 300
         for: 1m

@@ -205,6 +205,10 @@ fn status_shows_an_outage_of_the_bucket_though_no_job_runs() {
         server.kill();
         await_problem(&cluster, "The bucket fails on m1: cannot read from s3://snapshots/some/job: Connection refused");
         assert!(awaits_import || cluster.status().health.sentence.contains("but the bucket fails"));
+        let metrics = || Command::new("curl").args(["-sf", &format!("{}/metrics", cluster.status().console)]).output();
+        let is_told =
+            |_: &Status| String::from_utf8_lossy(&metrics().unwrap().stdout).contains("weir_bucket_failing 1");
+        cluster.wait_until("its metric", PATIENCE, is_told).unwrap();
         server.restart();
         let is_mended = |status: &Status| !status.problems.iter().any(|problem| problem.contains("bucket"));
         cluster.wait_until("the bucket to work", PATIENCE, is_mended).unwrap();

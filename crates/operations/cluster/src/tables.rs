@@ -20,10 +20,14 @@ pub async fn check_version(site: &Site) -> Result<()> {
     Ok(())
 }
 
-/// The schema of an added job's tables.
+/// The schema of each added job's tables.
+pub async fn schemas(site: &Site) -> Result<BTreeMap<JobId, String>> {
+    Ok(query(site, ListJobs).await?.into_iter().map(|job| (job.id, job.planned.name)).collect())
+}
+
+/// That of one.
 pub async fn schema_of(site: &Site, id: JobId) -> Result<String> {
-    let job = query(site, ListJobs).await?.into_iter().find(|job| job.id == id);
-    Ok(job.context("the job has been removed")?.planned.name)
+    schemas(site).await?.remove(&id).context("the job has been removed")
 }
 
 /// Each table's rule.
@@ -32,8 +36,8 @@ pub async fn rules(site: JobSite<'_>) -> Result<BTreeMap<String, FloorRule>> {
 }
 
 /// Each table's size.
-pub async fn sizes(site: &Site) -> Result<BTreeMap<String, TableSize>> {
-    query(site, MeasureTables).await
+pub async fn sizes(site: JobSite<'_>) -> Result<BTreeMap<String, TableSize>> {
+    site.query(MeasureTables).await
 }
 
 /// Fails unless the rows of `table` can expire by `column`.

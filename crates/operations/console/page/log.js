@@ -1,6 +1,6 @@
 // The log's topics and groups. Records are shown in the SQL box, where the query can be changed.
 
-import { query } from "./api.js";
+import { query, read } from "./api.js";
 import { action, html, nothing, table } from "./dom.js";
 import { bytes, exactly } from "./format.js";
 import { quoted, recordsQuery, run } from "./sql.js";
@@ -25,7 +25,9 @@ export function topics({ topics }) {
 }
 
 // A partition may have fewer records left than this asks for.
-async function newestQuery(topic) {
+async function newestQuery(shown) {
+  // What the page shows is some seconds old.
+  const topic = (await read("/api/topics")).topics.find(({ name }) => name === shown.name) ?? shown;
   return `SET weir.expired_records = 'skip';\n${recordsQuery(topic.name, newest(await visibleEnds(topic)), LONGEST_TEXT)}`;
 }
 

@@ -8,7 +8,7 @@ import { graph } from "./graph.js";
 import { figures, health, overdue, silence } from "./health.js";
 import { lag } from "./lag.js";
 import { groups, topics } from "./log.js";
-import { counts, jobs, keys, machines, recoveries, workers } from "./tables.js";
+import { counts, jobs, keys, machines, recoveries, withoutQuorum, workers } from "./tables.js";
 
 const PERIOD_MS = 2000;
 const LOG_PERIOD_MS = 6000;
@@ -38,6 +38,7 @@ function show(overview) {
   lead(overview.health.level, health(overview), false);
   document.getElementById("updated").textContent = `${location.host} · ${clock(overview.at_ms)}`;
   for (const [id, draw] of Object.entries(SECTIONS)) replace(id, (width) => draw(overview, width));
+  if (!overview.has_quorum) showLog(withoutQuorum);
 }
 
 function showLog(draw) {

@@ -8,6 +8,8 @@ const form = document.getElementById("sql");
 const [button, outcome, rows] = [form.querySelector("button"), document.getElementById("sql-outcome"), document.getElementById("rows")];
 
 const PLACE = ["topic", "log_partition", "log_offset"];
+// An answer may have only 1 MiB, and a key and a value of this many characters each fit in that.
+const LONGEST_RECORD = 100_000;
 
 export const quoted = (mark, text) => mark + text.replaceAll(mark, mark + mark) + mark;
 
@@ -17,10 +19,10 @@ export function run(write) {
   form.scrollIntoView();
 }
 
-// Each condition gets a query of its own, which reads only the stretch that it names. With `longest`, texts are cut to that.
+// Each condition gets a query of its own, which reads only the stretch that it names. Texts are cut to the `longest`.
 export function recordsQuery(topic, conditions, longest) {
   const whole = (name) => `coalesce(${name}, ${name}_bytes::text)`;
-  const texts = ["key", "value"].map((name) => `${longest ? `left(${whole(name)}, ${longest})` : whole(name)} AS ${name}`);
+  const texts = ["key", "value"].map((name) => `left(${whole(name)}, ${longest}) AS ${name}`);
   const select = `SELECT log_partition, log_offset, timestamp, ${texts.join(", ")} FROM log.${quoted('"', topic)}`;
   return conditions.map((condition) => `${select} WHERE ${condition}`).join("\nUNION ALL ");
 }
@@ -30,7 +32,7 @@ function show(answer, took) {
   const columns = answer.columns.map((name, place) => [name, (row) => row[place] ?? toned("quiet", "null"), kind(place)]);
   if (PLACE.every((name) => answer.columns.includes(name))) {
     const link = ([topic, partition, offset]) => () =>
-      run(() => recordsQuery(topic ?? "", [`log_partition = ${BigInt(partition ?? -1)} AND log_offset = ${BigInt(offset ?? -1)}`]));
+      run(() => recordsQuery(topic ?? "", [`log_partition = ${BigInt(partition ?? -1)} AND log_offset = ${BigInt(offset ?? -1)}`], LONGEST_RECORD));
     columns.push(["", (row) => action("record", link(PLACE.map((name) => row[answer.columns.indexOf(name)])))]);
   }
   rows.replaceChildren(table(columns, answer.rows));
@@ -40,6 +42,7 @@ function show(answer, took) {
 
 // A statement that is given while another runs comes next. Only the latest of those is kept.
 let next = null;
+let running = null;
 
 async function execute(write) {
   next = button.disabled ? write : null;
@@ -49,17 +52,18 @@ async function execute(write) {
   rows.replaceChildren();
   const began = performance.now();
   try {
-    show(await query(await write()), (performance.now() - began) / 1000);
+    running = await write();
+    show(await query(running), (performance.now() - began) / 1000);
   } catch (error) {
     outcome.replaceChildren(toned("critical", error.message));
   }
-  button.disabled = false;
+  [button.disabled, running] = [false, null];
   if (next) execute(next);
 }
 
 form.addEventListener("submit", (event) => {
   event.preventDefault();
-  execute(() => form.elements.sql.value);
+  if (form.elements.sql.value !== running) execute(() => form.elements.sql.value);
 });
 
 form.addEventListener("keydown", (event) => {

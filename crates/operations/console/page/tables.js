@@ -79,18 +79,25 @@ export function recoveries({ recoveries }) {
   return table(columns, recoveries.toReversed());
 }
 
-export function jobs({ jobs }) {
-  if (!jobs?.length) return nothing("There is none. See weir job add.");
+export const withoutQuorum = () => nothing("This is not known without a quorum.");
+
+export function jobs({ jobs, has_quorum }) {
+  if (!has_quorum) return withoutQuorum();
+  if (!jobs.length) return nothing("There is none. See weir job add.");
+  const trouble = (job) => Number(job.state !== "running");
   const used = ({ usage }) => usage.own_bytes + usage.held_bytes;
   const columns = [
-    ["Job", (job) => job.name],
+    ["Job", (job) => action(job.name, () => run(() => tablesOf(job)))],
     ["State", (job) => (job.state === "running" ? job.sentence : toned("warning", job.sentence)), "prose"],
     ["Epoch", (job) => exactly(job.epoch), "number"],
     ["Workers", (job) => job.workers, "number"],
     ["Budget used", (job) => meter(Math.min(1, used(job) / (job.disk_mib * 2 ** 20)), bytes(used(job)))],
   ];
-  return table(columns, jobs);
+  return table(columns, jobs.toSorted((one, other) => trouble(other) - trouble(one)));
 }
+
+const tablesOf = ({ name }) =>
+  `SELECT table_schema, table_name FROM information_schema.tables WHERE table_schema = ${quoted("'", name)}`;
 
 export function machines({ machines, job, health }) {
   const isSuspect = (machine) => machine.name === health.suspect;

@@ -76,12 +76,16 @@ impl Credentials {
         self.current().loaded.expiry
     }
 
-    /// What to tell the operator, once the certificate has a month or less to go.
-    pub fn warning(&self) -> Option<String> {
+    /// The whole days that the certificate has to go, once that is a month or less.
+    pub fn last_days(&self) -> Option<u64> {
         let days = self.expiry().duration_since(SystemTime::now()).unwrap_or_default().as_secs() / (24 * 3600);
-        let folder = self.folder().display();
-        let warning = || format!("The certificate in {folder} has {days} days left: run `weir credentials renew`.");
-        (days < WARNING_DAYS).then(warning)
+        (days < WARNING_DAYS).then_some(days)
+    }
+
+    /// What to tell the operator then.
+    pub fn warning(&self) -> Option<String> {
+        let (days, folder) = (self.last_days()?, self.folder().display());
+        Some(format!("The certificate in {folder} has {days} days left: run `weir credentials renew`."))
     }
 
     /// Why the files that are in the folder now are not in use, if they are not.

@@ -153,3 +153,18 @@ fn a_machine_listens_beyond_loopback_only_with_its_own_credentials_or_when_told(
     fail(&dir, "credentials issue --name m4", "give --host");
     fail(&dir, "credentials issue --name ../m4 --host 192.0.2.4", "a machine's name must be");
 }
+
+#[test]
+fn the_status_names_a_machine_whose_own_certificate_ends() {
+    let layout = Layout { machines: 3, workers: 0, is_secure: true, ..Layout::default() };
+    let cluster = LocalCluster::temporary(WEIR, &layout).unwrap();
+    let says = |words: &str| {
+        // Like an operator's computer, this knows nothing of the machines' processes.
+        let is_said = |_: &_| weir_cluster::Status::of(cluster.config()).problems.iter().any(|it| it.contains(words));
+        cluster.wait_until(words, PATIENCE, is_said).unwrap();
+    };
+    succeed(cluster.dir(), "credentials issue --name m2 --valid-for 10days --dir .");
+    says("On m2, the certificate has 9 days left");
+    succeed(cluster.dir(), "credentials issue --name m2 --valid-for 15s --dir .");
+    says("m2 runs, but its credentials and those here do not fit (invalid peer certificate: certificate expired");
+}

@@ -181,10 +181,13 @@ impl Site {
         let refusal = self.host.credentials().and_then(|credentials| credentials.refusal());
         let refusal =
             refusal.map(|cause| format!("no process could start again with the present credentials: {cause}"));
+        let ending = self.host.credentials().and_then(|credentials| credentials.last_days()).map(|days| {
+            format!("the certificate has {days} days left: run `weir credentials renew`, and copy the new folder there")
+        });
         Prospects {
             program: if runs_job { self.programs.report.borrow().clone() } else { ProgramReport::Sound },
             is_copying: uncopied.is_none(),
-            warnings: uncopied.into_iter().flatten().chain(refusal).collect(),
+            warnings: uncopied.into_iter().flatten().chain(refusal).chain(ending).collect(),
             restart_hindrance: self.restart_hindrance.borrow().clone(),
             bucket_problem: self.bucket_problem.borrow().clone(),
         }

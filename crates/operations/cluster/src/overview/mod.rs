@@ -57,6 +57,8 @@ pub struct Overview {
     pub unavailable_files: u64,
     /// How many stores take no new copies, for lack of space.
     pub full_stores: usize,
+    /// Whether the cluster's bucket fails any process, or has lost objects.
+    pub is_bucket_failing: bool,
     /// See [`Status::outlook`].
     pub outlook: Outlook,
     /// See [`Status::catching_up`].
@@ -124,6 +126,7 @@ impl Overview {
             missing_copies: status.missing_copies,
             unavailable_files: status.stores.as_ref().map_or(0, |stores| stores.unavailable),
             full_stores: status.stores.as_ref().map_or(0, |stores| stores.full_stores),
+            is_bucket_failing: status.is_bucket_failing || status.stores.iter().any(|it| !it.lost_objects.is_empty()),
             outlook: status.outlook,
             catching_up: status.catching_up,
             problems: status.problems.clone(),

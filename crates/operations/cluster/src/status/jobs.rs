@@ -1,4 +1,4 @@
-//! How each added job is doing. None of it changes what is said of the cluster.
+//! How each added job is doing. None of it is among the cluster's problems.
 
 use std::collections::BTreeSet;
 use std::time::Duration;
@@ -14,6 +14,9 @@ use crate::overview::{PROMISED_INTERVALS, show_duration};
 use crate::{Config, advice};
 
 const MORE_PORTS: &str = "Add a machine, or give another job fewer workers";
+
+/// All that is said of a job that is well.
+pub(crate) const ON_TIME: &str = "It is on time.";
 
 /// A job beside the first.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -141,7 +144,7 @@ fn judge(job: &ListedJob, report: Option<&JobReport>, lag: Option<Duration>) -> 
             let views = report.map_or(&[][..], |report| &report.stopped_views);
             let fails = views.iter().any(|view| matches!(view.cause, Stoppage::Failed(_)));
             let late = lag.filter(|lag| *lag > job.planned.settings.interval * PROMISED_INTERVALS);
-            let pace = late.map_or("It is on time.".to_owned(), |lag| format!("It is {} behind.", show_duration(lag)));
+            let pace = late.map_or(ON_TIME.to_owned(), |lag| format!("It is {} behind.", show_duration(lag)));
             let cramped = (placed < wanted)
                 .then(|| format!("Its machines have ports for only {placed} of its {wanted} workers. {MORE_PORTS}."));
             let sentences = [pace].into_iter().chain(cramped).chain(super::views::stopped_views(views));

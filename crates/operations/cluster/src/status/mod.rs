@@ -133,6 +133,9 @@ pub struct Status {
     /// Whether a machine has yet to make its first copy of the job's program.
     #[serde(skip)]
     pub(crate) is_copying: bool,
+    /// Whether any process has said that the cluster's bucket fails it.
+    #[serde(skip)]
+    pub(crate) is_bucket_failing: bool,
 }
 
 impl Status {
@@ -173,6 +176,7 @@ impl Status {
             ask_coordinators(host, config),
             ClockSetting::own(host).checked(host, &clocks, PROBE_PATIENCE)
         );
+        let (lists, rejections): (Vec<_>, Vec<_>) = lists.into_iter().unzip();
         let asked: BTreeMap<_, _> = config.machines.iter().map(|machine| machine.name.clone()).zip(lists).collect();
         let may_have_quorum = votes.iter().flatten().filter(|vote| !vote.is_gated).count() > votes.len() / 2;
         // Voters that wait for the stores tell only the plan, and only the plan may know of the machines that they lack.
@@ -205,7 +209,7 @@ impl Status {
         // Only machines that were added since `config` was written have yet to be asked.
         let lists = join_all(config.machines.iter().map(async |machine| match asked.get(&machine.name) {
             Some(list) => list.clone(),
-            None => processes_of(host, &peers, machine, &known).await,
+            None => processes_of(host, &peers, machine, &known).await.0,
         }))
         .await;
         let is_awake = |list: &Vec<Process>| list.first().is_some_and(|process| !process.paused);
@@ -262,6 +266,11 @@ impl Status {
         if let Some(plan) = plan.filter(|plan| plan.is_founded()) {
             status.examine_shape(&plan.wanted);
         }
+        if !status.problems.iter().any(|problem| problem.starts_with(UNASKED)) {
+            status
+                .problems
+                .extend(rejections.into_iter().flatten().map(|cause| format!("Look at the certificates: {cause}.")));
+        }
         status.mark_leader(Role::Meta, leading_voter(config, &votes));
         for machine in &config.machines {
             let vote = config.voter(machine).and_then(|voter| votes[voter.slot]);
@@ -301,6 +310,8 @@ impl Status {
                 status.epoch = status.epoch.max(committed);
             }
         }
+        status.is_bucket_failing = prospects.values().any(|it| it.bucket_problem.is_some())
+            || status.job.as_ref().is_some_and(|job| job.bucket_problem.is_some());
         status.outlook = Outlook::new(catalog.as_ref().and_then(|catalog| catalog.room), status.job.as_ref());
         status.problems.extend(status.outlook.problems());
         status.at_ms = clock.now_ms(host);
@@ -354,10 +365,23 @@ async fn ask_each<T: DeserializeOwned>(
     join_all(machines.iter().map(ask)).await.into_iter().flatten().collect()
 }
 
-async fn processes_of(host: &Host, peers: &Peers, machine: &Machine, known: &[Process]) -> Vec<Process> {
+/// If it names none, the second part may say that it runs all the same, and why it cannot be asked.
+async fn processes_of(
+    host: &Host,
+    peers: &Peers,
+    machine: &Machine,
+    known: &[Process],
+) -> (Vec<Process>, Option<String>) {
     let own: Vec<_> = known.iter().filter(|process| process.machine == machine.name).cloned().collect();
     if !own.is_empty() {
-        return own;
+        return (own, None);
     }
-    host.timeout(PROBE_PATIENCE, peers.get(machine, PROCESSES_PATH)).await.ok().flatten().unwrap_or_default()
+    let ask = async {
+        match peers.get(machine, PROCESSES_PATH).await {
+            Some(processes) => (processes, None),
+            None if host.credentials().is_some() => (Vec::new(), peers.rejection(machine).await),
+            None => Default::default(),
+        }
+    };
+    host.timeout(PROBE_PATIENCE, ask).await.unwrap_or_default()
 }

@@ -181,14 +181,9 @@ pub(super) async fn stored_names(bridge: &Bridge, id: JobId, names: &[String]) -
     Ok(names.iter().map(|name| Ok(tables.get(name)?.stored_name.clone())).collect::<Result<_>>()?)
 }
 
-/// What queries call each table of the first job, by its stored name.
-pub(super) async fn shown_names(bridge: &Bridge) -> Result<BTreeMap<String, String>, Failure> {
-    Ok(Tables::read(bridge, JobId::FIRST)
-        .await?
-        .by_name
-        .into_iter()
-        .map(|(name, table)| (table.stored_name, name))
-        .collect())
+/// What queries call each table of a job, by its stored name.
+pub(super) async fn shown_names(bridge: &Bridge, id: JobId) -> Result<BTreeMap<String, String>, Failure> {
+    Ok(Tables::read(bridge, id).await?.by_name.into_iter().map(|(name, table)| (table.stored_name, name)).collect())
 }
 
 async fn list(State(bridge): State<Bridge>, ForJob(id): ForJob) -> Reply<BTreeMap<String, TableFloor>> {

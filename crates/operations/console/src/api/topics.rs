@@ -12,7 +12,9 @@ use crate::recent::Recent;
 use crate::{Body, Bridge, Failure, Intended, Reply, Routes};
 
 /// However many people look, the voters are asked only this often.
-const FRESH_FOR: Duration = Duration::from_secs(2);
+const FRESH_FOR: Duration = Duration::from_secs(1);
+/// The page would take a longer wait for the silence of this machine.
+const PATIENCE: Duration = Duration::from_secs(5);
 
 pub(super) fn routes(routes: Routes) -> Routes {
     routes
@@ -30,7 +32,9 @@ struct Numbered {
 
 async fn list(State(bridge): State<Bridge>) -> Reply<Arc<Listing>> {
     static LAST: LazyLock<Recent<Result<Arc<Listing>, Failure>>> = LazyLock::new(|| Recent::new(FRESH_FOR));
-    LAST.get(async { Ok(Arc::new(bridge.ask(async |site| topics::list(&site).await).await??)) }).await.map(Json)
+    let listing = LAST.get(async { Ok(Arc::new(bridge.ask(async |site| topics::list(&site).await).await??)) });
+    let silent = |_| Failure::unavailable("This is not known, because the voters do not answer.");
+    tokio::time::timeout(PATIENCE, listing).await.map_err(silent)?.map(Json)
 }
 
 async fn list_deleted(State(bridge): State<Bridge>) -> Reply<Vec<DeletedTopic>> {

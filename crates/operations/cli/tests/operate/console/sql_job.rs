@@ -124,3 +124,70 @@ fn large_and_binary_records_are_listed_even_if_a_query_was_running() {
     assert_eq!(super::run(&site.browser, "SELECT 1"), "This console's machine does not answer.");
     site.browser.wait_for("#topics", "does not answer");
 }
+
+#[test]
+fn an_added_job_that_fails_is_named_at_the_top_comes_first_and_is_unknown_without_a_quorum() {
+    let mut site = Site::start(1);
+    site.run(
+        r#"sed 's/100 \/ credit/100 \/ (credit - 7)/' job.sql >theft.sql
+        weir job add --dir data audit --job job.sql --interval 2s; weir job add --dir data theft --job theft.sql --interval 2s
+        echo 1 | credit 7"#,
+    );
+    site.browser.wait_for("#health.warning h1", "the added job theft fails");
+    assert!(site.browser.text("#jobs tbody tr:first-child").starts_with("theft"));
+    site.follow("#jobs", "theft");
+    assert!(site.browser.text("#rows tbody tr").lines().any(|row| row == "theftshares"));
+
+    site.run(r#"kill -STOP $(weir status --dir data | awk '$2 == "meta" { print $3 }')"#);
+    site.browser.wait_for("#jobs", "not known without a quorum");
+    // The same answer has replaced these, and no later one blames the console's machine.
+    for _ in 0..40 {
+        let log = site.browser.text("#topics, #groups");
+        assert_eq!(log.matches("not known").count(), 2, "{log}");
+        std::thread::sleep(std::time::Duration::from_millis(300));
+    }
+}
+
+#[test]
+fn a_large_reject_is_shown_and_a_query_that_is_given_twice_runs_once() {
+    let mut site = Site::start(1);
+    site.run(r#"printf '1|\377%0700000d\n' 0 | kcat -b "$KAFKA" -P -t credits -K '|' -X enable.idempotence=true; wait_for 1"#);
+    assert!(site.follow("#counts", "malformed").starts_with("1 row"));
+    assert!(site.follow("#rows", "record").starts_with("1 row"));
+    assert!(site.browser.text("#rows td:last-child").starts_with("\\xff3030"));
+
+    site.browser.requests();
+    site.browser.evaluate(
+        "(async (form) => { form.elements.sql.value = 'SELECT 1'; for (const _ of [1, 2]) await form.requestSubmit(); })
+            (document.getElementById('sql'))",
+    );
+    site.browser.wait_until("#sql-outcome", |text| text != "Running…");
+    assert_eq!(site.browser.requests().iter().filter(|url| url.ends_with("/api/sql")).count(), 1);
+}
+
+#[test]
+fn a_topics_newest_records_are_newer_than_the_page() {
+    let mut site = Site::start(1);
+    site.browser.wait_for("#topics .action", "credits");
+    // A page that is out of view asks for nothing.
+    site.browser.evaluate("Object.defineProperty(document, 'hidden', { value: true }) && null");
+    site.run("seq 3 | credit 1; wait_for 3; sleep 1");
+    assert!(site.follow("#topics", "credits").starts_with("3 rows"));
+    site.run("seq 2 | credit 2; wait_for 5; sleep 1");
+    assert!(site.follow("#topics", "credits").starts_with("5 rows"));
+}
+
+#[test]
+fn an_added_jobs_floor_is_in_the_metrics() {
+    let mut site = Site::start(1);
+    site.run(
+        r#"echo "CREATE SOURCE s (t TIMESTAMPTZ) WITH (topic = 't', repeats = 'allow');
+            CREATE MATERIALIZED VIEW seen AS SELECT t FROM s;" >theft.sql
+        weir job add --dir data theft --job theft.sql --interval 500ms
+        weir table retain seen --by t --for 1day --delete --name theft --dir data
+        weir table stop seen --name theft --dir data"#,
+    );
+    let console = site.run(r#"weir status --dir data | awk '$1 == "console" { print $2 }'"#);
+    let scrape = format!("sleep 0.2; curl -sf {}/metrics", console.trim());
+    assert!((0..600).any(|_| site.run(&scrape).contains("weir_table_floor_rising{table=\"theft.seen\"} 0")));
+}

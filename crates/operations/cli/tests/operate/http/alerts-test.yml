@@ -42,6 +42,7 @@ tests:
       - { series: 'weir_query_errors_total{job="weir", instance="a", sqlstate="57P03"}', values: 0+9x80 }
       - { series: 'weir_sql_connections{job="weir", instance="a"}', values: 90x80 }
       - { series: 'weir_sql_connections_limit{job="weir", instance="a"}', values: 100x80 }
+      - { series: 'weir_bucket_failing{job="weir", instance="a"}', values: 1x80 }
       - { series: 'weir_failing_views{job="weir", instance="a"}', values: 1x80 }
       - { series: 'weir_jobs_not_running{job="weir", instance="a"}', values: 1x80 }
       - { series: 'weir_table_floor_rising{job="weir", instance="a", table="intervals"}', values: 0x80 }
@@ -51,6 +52,7 @@ tests:
         exp_samples:
           - { labels: '{alertname="WeirOutputIsLate"}', value: 1 }
           - { labels: '{alertname="WeirViewFails"}', value: 1 }
+          - { labels: '{alertname="WeirBucketFails"}', value: 1 }
           - { labels: '{alertname="WeirAddedJobDoesNotRun"}', value: 1 }
           - { labels: '{alertname="WeirTransactionIsStuck"}', value: 1 }
           - { labels: '{alertname="WeirHasNoQuorum"}', value: 1 }
@@ -69,3 +71,14 @@ tests:
           - { labels: '{alertname="WeirQueriesFail"}', value: 1 }
           - { labels: '{alertname="WeirConnectionsRunOut"}', value: 1 }
           - { labels: '{alertname="WeirRowsDoNotExpire"}', value: 1 }
+
+  - name: only the cluster that was never backed up is told so
+    interval: 1m
+    input_series:
+      - { series: 'weir_quorum{job="with", instance="a"}', values: 1x70 }
+      - { series: 'weir_backup_age_seconds{job="with", instance="a"}', values: 10x70 }
+      - { series: 'weir_quorum{job="without", instance="a"}', values: 1x70 }
+    promql_expr_test:
+      - expr: count by (alertname, job) (ALERTS{alertstate="firing"})
+        eval_time: 70m
+        exp_samples: [{ labels: '{alertname="WeirHasNoBackup", job="without"}', value: 1 }]

@@ -1,5 +1,6 @@
 //! One sentence on how a cluster is: whether its output is on time, and the one likeliest cause if anything is wrong.
 
+mod added_jobs;
 mod causes;
 mod evidence;
 #[cfg(test)]
@@ -133,7 +134,10 @@ impl Diagnosis {
         };
         match first(&[HINDRANCES, WEAKNESSES, evidence::REQUIRED]) {
             Some(finding) => finding.and_ill_machines(overview).after(Level::Warning, opening),
-            None => Diagnosis { sentence: format!("All is well: {all_well}."), ..Diagnosis::default() },
+            None => match added_jobs::in_trouble(overview) {
+                Some(finding) => finding.after(Level::Warning, "The cluster and its first job are well, but"),
+                None => Diagnosis { sentence: format!("All is well: {all_well}."), ..Diagnosis::default() },
+            },
         }
     }
 }

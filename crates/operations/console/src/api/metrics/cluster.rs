@@ -28,6 +28,8 @@ fn storage(sheet: &mut Sheet, overview: &Overview) {
     let unavailable = has_quorum.then_some(unavailable_files as f64);
     sheet.metric("weir_unavailable_files", "Files with no copy on a running machine.").set(unavailable);
     sheet.metric("weir_full_stores", "Stores that are out of space.").set(has_quorum.then_some(full_stores as f64));
+    let is_failing = has_quorum.then_some(f64::from(overview.is_bucket_failing));
+    sheet.metric("weir_bucket_failing", "Whether the cluster's bucket fails, or has lost objects.").set(is_failing);
     let bytes = overview.outlook.input_room_bytes.map(|bytes| bytes as f64);
     let seconds = bytes.map(|_| overview.outlook.input_room_seconds.map_or(f64::INFINITY, |seconds| seconds as f64));
     sheet.metric("weir_input_room_bytes", "By how much the log may grow until producers are refused.").set(bytes);
