@@ -107,3 +107,21 @@ fn an_open_machine_whose_name_resolves_to_loopback_is_refused_before_it_restarts
         assert!(said.contains("resolves to 127.0.1.1") && said.contains("/etc/hosts"), "{command}: {said}");
     }
 }
+
+#[test]
+fn a_savepoint_that_has_read_nothing_of_its_input_is_not_exported_as_complete() {
+    let site = Site::new();
+    site.weir(&format!("up --dir first {PILOT}"));
+    site.weir("savepoint take one --dir first");
+    site.weir("savepoint export one one --complete --dir first");
+    site.destroy("first");
+    ["second", "third"].iter().for_each(|dir| drop(site.weir(&format!("up --dir {dir} {PILOT} --awaits-import"))));
+    LocalCluster::open(WEIR, &site.path("second")).unwrap().process("m1", Role::Coordinator).unwrap().pause();
+    site.weir("import --savepoint one --new-input --dir second");
+    site.send("second", "unread", 20);
+
+    site.weir("savepoint take two --latest --dir second");
+    fail(&site.0, "savepoint export two whole --complete --dir second", "up to offset 0, and it ends at 20");
+    site.weir("savepoint export two two --dir second");
+    fail(&site.0, "import --savepoint two --new-input --dir third", "--allow-incomplete");
+}

@@ -73,6 +73,14 @@ impl Import {
                 }
             }
         }
+        // The savepoint has counted nothing of these, so only another input would leave their records behind.
+        let falls_short = |name: &String| !was_read(name) && origin.incomplete.iter().any(|all| all.contains_key(name));
+        for (name, source) in self.dataflow.outline.sources.iter().filter(|(name, _)| falls_short(name)) {
+            let identity = source.identity().await.with_context(|| format!("cannot open the source `{name}`"))?;
+            if !consent.allows_incomplete && (identity.is_none() || origin.identities.get(name) != identity.as_ref()) {
+                origin.check_complete(name)?;
+            }
+        }
         let emptied =
             self.dataflow.unrestated_tables().into_iter().filter(|table| origin.layout.tables.contains_key(*table));
         let emptied = Vec::from_iter(emptied.map(|table| format!("`{table}`"))).join(" and ");

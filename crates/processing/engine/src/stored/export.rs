@@ -3,7 +3,7 @@
 //! Saved state is ordered by tokens, which differ in every cluster. So it leaves as plain entries, and an import
 //! deals them out again.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
@@ -76,20 +76,25 @@ impl Export {
 
     /// The sources that have records which it has not counted, or that cannot tell. Each comes with the reason.
     pub async fn shortfalls(&self) -> BTreeMap<String, String> {
-        let judged = self.manifest.offsets.iter().map(async |(name, counted)| {
-            let outcome = self.host.timeout(SOURCE_PATIENCE, self.check_end(name, counted)).await;
+        let Manifest { offsets, layout, .. } = &self.manifest;
+        let judged = BTreeSet::from_iter(offsets.keys().chain(&layout.sources)).into_iter().map(async |name| {
+            let outcome = self.host.timeout(SOURCE_PATIENCE, self.check_end(name)).await;
             let outcome = outcome.with_context(|| format!("the source `{name}` does not say where it ends"));
             outcome.flatten().err().map(|shortfall| (name.clone(), format!("{shortfall:#}")))
         });
         join_all(judged).await.into_iter().flatten().collect()
     }
 
-    async fn check_end(&self, name: &str, counted: &BTreeMap<u32, i64>) -> Result<()> {
+    async fn check_end(&self, name: &str) -> Result<()> {
         let unknown = || format!("cannot tell where the source `{name}` ends");
         let source = self.program.dataflow.outline.sources.get(name).with_context(unknown)?;
         let identity = source.identity().await.with_context(unknown)?;
         self.manifest.check_source(name, identity.as_ref())?;
-        let mut counted = counted.clone();
+        let mut counted = match self.manifest.offsets.get(name).or(self.manifest.former_offsets(name, &identity)) {
+            Some(counted) => counted.clone(),
+            // An import notes no offsets for a new input, of which it has counted nothing.
+            None => source.start().await.with_context(unknown)?,
+        };
         counted.extend(source.surely_added(&counted).await.with_context(unknown)?);
         let ends = source.ends(&counted).await.with_context(unknown)?;
         for (partition, &offset) in &counted {
