@@ -40,3 +40,11 @@ The console asked a ledger node through its PostgreSQL port, which the manual op
 `weir credentials create` appended UTF-8 to it. `text::append` now writes in the file's own encoding and line endings. No other command appends to a user's file.
 
 **Tests.** `cli/tests/operate/manual.rs` has those of the last three. The page's program was run by hand, as it stands, against open and secured clusters.
+
+## What a second test found in the same steps
+
+Another independent test found two more faults in the page's program. It read only as many partitions as the moment had, and so left out those that a topic had gained. It now refuses that. And it copied each partition by itself, so an older value of a primary key could arrive last, and win.
+
+A client cannot ask the log for its order across partitions. The program now merges the partitions by their timestamps, and waits for the acknowledgement whenever a key, or the lack of one, turns up in another partition. Waiting at every change of partition would be right in more cases, but would take days for an hour of the billing job's readings. The page says which case is left.
+
+The same test found that the release before cannot restore its own moments once the backup has been updated after `weir raise-version`, since it opens the newest point first. That program cannot be changed, and hiding the newer points from it would have it prune their pieces. The new release restores such a moment at its old cluster version, from which the usual way back works, and the manual now says so.
