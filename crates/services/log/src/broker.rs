@@ -69,6 +69,8 @@ pub(crate) struct Broker {
     pub is_sequencing: Cell<bool>,
     /// Tells that it has heard.
     pub sequenced: Notify,
+    /// The first epoch after the latest loss, or 0. Another loss ends the broker's session.
+    pub latest_jump: tokio::sync::OnceCell<u64>,
     surveying: Mutex<()>,
     confirming: Mutex<()>,
     /// How many times the catalog has been asked for the layout's version.
@@ -112,6 +114,7 @@ impl Broker {
             dismissal: Notify::new(),
             is_sequencing: Cell::new(false),
             sequenced: Notify::new(),
+            latest_jump: Default::default(),
             surveying: Mutex::new(()),
             confirming: Mutex::new(()),
             questions_begun: Cell::new(0),

@@ -111,7 +111,8 @@ impl Reception {
     async fn admit(&self, link: &mut Connection) -> Result<(Guest, u64)> {
         link.receiver.limit_frames(LARGEST_LOGIN_FRAME);
         let (date, habits) = (Line::present_date(&self.broker).await, Habits::default());
-        let login = self.broker.host.timeout(LOGIN_PATIENCE, api::log_in(link, &self.users, &habits)).await??;
+        let login =
+            self.broker.host.timeout(LOGIN_PATIENCE, api::log_in(&self.broker, link, &self.users, &habits)).await??;
         link.receiver.limit_frames(self.broker.settings.max_batch_bytes);
         let allowance = self.allowance(&login)?;
         let seat = self.seats.clone().try_acquire_owned().context("the users have too many connections")?;

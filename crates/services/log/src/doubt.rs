@@ -36,11 +36,12 @@ pub(crate) struct Stream {
     partition: i32,
 }
 
-/// A batch's stream, and whether it is the first of that.
+/// A batch's stream, and its place in that.
 #[derive(Clone, Copy)]
 pub(crate) struct Sent {
     pub stream: Stream,
-    is_first: bool,
+    /// The sequence number of its first record.
+    first: i32,
     /// Whether it is [known not to be stored](crate::sequencer::Fate::Withheld), so that its error leaves no doubt.
     pub is_withheld: bool,
 }
@@ -53,7 +54,7 @@ pub(crate) fn streams_of(request: &ProduceRequest) -> Vec<Option<Sent>> {
             let Sequence { producer, epoch, first } =
                 Batch::split_from(&mut data.records.clone()?).ok()??.sequence()?;
             let stream = Stream { producer, epoch, topic_hash, partition: data.index };
-            Some(Sent { stream, is_first: first == 0, is_withheld: false })
+            Some(Sent { stream, first, is_withheld: false })
         })
     });
     streams.collect()
@@ -76,7 +77,7 @@ pub(crate) fn screen(
     let is_in_doubt = doubt.note(&errors, asked_at, now);
     for (answer, sent) in answers(response).zip(streams) {
         let error = ErrorCode::try_from_code(answer.error_code);
-        let may_be_filled = sent.is_some_and(|sent| gaps.note(sent.stream, error, asked_at, now));
+        let may_be_filled = sent.is_some_and(|sent| gaps.note(sent, error, asked_at, now));
         if let Some(code) = error.filter(|&code| is_refusal(code) && (is_in_doubt || may_be_filled)) {
             reached("log-defers-refusal");
             let message = format!("nothing was stored ({code}). Send it again, after the batches that came before it");
@@ -113,7 +114,8 @@ pub(crate) struct Doubt {
 impl Doubt {
     /// A producer that the log may have forgotten is told so, unless it begins at 0. But if it has tried to, its later
     /// batches only lie behind a gap.
-    fn track_beginning(&mut self, Sent { stream, is_first, .. }: Sent, answer: &mut PartitionProduceResponse) {
+    fn track_beginning(&mut self, Sent { stream, first, .. }: Sent, answer: &mut PartitionProduceResponse) {
+        let is_first = first == 0;
         match ErrorCode::try_from_code(answer.error_code) {
             Some(UnknownProducerId) if !is_first && self.unbegun.contains(&stream) => {
                 answer.error_code = OutOfOrderSequenceNumber.code();
@@ -153,6 +155,8 @@ struct Gap {
     tries: u8,
     since: Moment,
     last_counted: Moment,
+    /// The sequence number that all of them have had, unless they differ.
+    sole: Option<i32>,
 }
 
 impl Gaps {
@@ -161,8 +165,19 @@ impl Gaps {
         self.by_stream.get(&stream).is_some_and(|gap| gap.tries >= UNHEEDING_REQUESTS)
     }
 
-    /// Sees each answer to `stream`, and says whether it has a gap that its client may yet fill.
-    fn note(&mut self, stream: Stream, error: Option<ErrorCode>, asked_at: Moment, now: Moment) -> bool {
+    /// Whether it has sent no other batch of the stream either, all that while.
+    pub fn is_alone(&self, Sent { stream, first, .. }: Sent) -> bool {
+        self.by_stream.get(&stream).is_some_and(|gap| gap.sole == Some(first))
+    }
+
+    /// Sees each answer to a stream, and says whether that has a gap which its client may yet fill.
+    fn note(
+        &mut self,
+        Sent { stream, first, .. }: Sent,
+        error: Option<ErrorCode>,
+        asked_at: Moment,
+        now: Moment,
+    ) -> bool {
         if error != Some(OutOfOrderSequenceNumber) {
             self.by_stream.remove(&stream);
             return false;
@@ -174,7 +189,9 @@ impl Gaps {
             }
             *self = Gaps { by_stream: BTreeMap::new(), kept_until: now + FULL_TABLE_TIME };
         }
-        let gap = self.by_stream.entry(stream).or_insert(Gap { tries: 0, since: now, last_counted: asked_at });
+        let new = Gap { tries: 0, since: now, last_counted: asked_at, sole: Some(first) };
+        let gap = self.by_stream.entry(stream).or_insert(new);
+        gap.sole.take_if(|sole| *sole != first);
         // Requests that were under way together are one try. A broker that was paused finds many, on dead connections too.
         if asked_at < gap.last_counted && gap.tries <= UNHEEDING_REQUESTS {
             return true;
@@ -196,7 +213,7 @@ mod tests {
             let now = Moment::default() + Duration::from_secs(second);
             untold.retain(|&producer| {
                 let stream = Stream { producer, epoch: 0, topic_hash: 0, partition: 0 };
-                gaps.note(stream, Some(OutOfOrderSequenceNumber), now, now)
+                gaps.note(Sent { stream, first: 1, is_withheld: false }, Some(OutOfOrderSequenceNumber), now, now)
             });
             assert!(gaps.by_stream.len() <= MOST_GAPS);
             assert!(second >= RETRY_TIME.as_secs() || untold.len() as i64 == count);

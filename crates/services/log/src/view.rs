@@ -10,6 +10,8 @@ pub(crate) struct View {
     cluster: ClusterId,
     pub layout: Layout,
     topic_names: BTreeMap<TopicId, String>,
+    /// The same by [`Naming::Lasting`].
+    lasting_names: BTreeMap<TopicId, String>,
     /// This broker's id, once it is in the layout.
     own_id: Option<BrokerId>,
     leaders: Vec<Option<BrokerId>>,
@@ -29,6 +31,17 @@ pub(crate) enum Reach {
     All,
 }
 
+/// Which ids of topics a client is told.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Naming {
+    /// Each topic's own.
+    Own,
+    /// One for all topics of a name.
+    Lasting,
+    /// None.
+    Withheld,
+}
+
 impl View {
     pub fn new(session: SessionId, cluster: ClusterId) -> View {
         View {
@@ -36,6 +49,7 @@ impl View {
             cluster,
             layout: Layout::default(),
             topic_names: BTreeMap::new(),
+            lasting_names: BTreeMap::new(),
             own_id: None,
             leaders: Vec::new(),
             has_led: Vec::new(),
@@ -61,7 +75,9 @@ impl View {
             }
             self.can_relay = layout.broker_of(self.session).is_some_and(Broker::can_relay);
             self.layout = layout;
-            self.topic_names = self.layout.topics.keys().map(|name| (self.topic_id(name), name.clone())).collect();
+            let by =
+                |naming| self.layout.topics.keys().map(|name| (self.topic_id(name, naming), name.clone())).collect();
+            (self.topic_names, self.lasting_names) = (by(Naming::Own), by(Naming::Lasting));
         }
         for (id, bounds) in (0..).zip(bounds) {
             self.advance(PartitionId(id), bounds);
@@ -86,12 +102,18 @@ impl View {
     }
 
     /// It is nil if there is no such topic.
-    pub fn topic_id(&self, name: &str) -> TopicId {
-        TopicId::from_u128(self.layout.topics.get(name).map_or(0, |topic| topic.identity(name, self.cluster)))
+    pub fn topic_id(&self, name: &str, naming: Naming) -> TopicId {
+        TopicId::from_u128(self.layout.topics.get(name).map_or(0, |topic| match naming {
+            Naming::Own => topic.identity(name, self.cluster),
+            Naming::Lasting => topic.identity_of_name(name, self.cluster),
+            Naming::Withheld => 0,
+        }))
     }
 
-    pub fn topic_name(&self, id: TopicId) -> Result<&str, ErrorCode> {
-        self.topic_names.get(&id).map(String::as_str).ok_or(ErrorCode::UnknownTopicId)
+    /// Any client may have learnt a topic's own id elsewhere.
+    pub fn topic_name(&self, id: TopicId, naming: Naming) -> Result<&str, ErrorCode> {
+        let lasting = || self.lasting_names.get(&id).filter(|_| naming == Naming::Lasting);
+        self.topic_names.get(&id).or_else(lasting).map(String::as_str).ok_or(ErrorCode::UnknownTopicId)
     }
 
     pub fn find(&self, topic: &str, number: i32) -> Result<PartitionId, ErrorCode> {

@@ -49,9 +49,13 @@ impl Whereabouts {
         layout.broker_near(self.zone(layout)?, self.client.get()?.hash)
     }
 
+    pub fn is_weir(&self) -> bool {
+        self.client.get().is_some_and(|client| client.is_weir)
+    }
+
     /// Where it is to reach `broker`.
     pub fn address_of<'a>(&self, broker: &'a log::Broker, layout: &'a Layout) -> &'a Address {
-        layout.advertised(broker).filter(|_| self.client.get().is_none_or(|it| !it.is_weir)).unwrap_or(&broker.address)
+        layout.advertised(broker).filter(|_| !self.is_weir()).unwrap_or(&broker.address)
     }
 
     pub fn zone<'a>(&self, layout: &'a Layout) -> Option<&'a str> {

@@ -30,9 +30,14 @@ impl DeletedTopics {
         if topics.len() > MOST_DELETED_TOPICS { topics.remove(0).ids().collect() } else { Vec::new() }
     }
 
+    /// The one that has had `name` last.
+    pub fn last(&self, name: &str) -> Option<&Topic> {
+        self.0.get(name)?.last()
+    }
+
     /// Whether another topic has had `name` since `topic` did.
     pub fn is_followed(&self, name: &str, topic: &Topic) -> bool {
-        self.0.get(name).and_then(|topics| topics.last()).is_some_and(|last| last.first() != topic.first())
+        self.last(name).is_some_and(|last| last.first() != topic.first())
     }
 
     /// Takes out one that is brought back.
@@ -84,7 +89,7 @@ impl Log {
     }
 
     pub(super) fn forerunners_of(&self, name: &str) -> Option<Forerunners> {
-        let last = self.deleted_topics.0.get(name)?.last()?;
+        let last = self.deleted_topics.last(name)?;
         let mut all = last.forerunners.clone().unwrap_or(Forerunners { first: last.first(), ends: Vec::new() });
         all.ends.resize(all.ends.len().max(last.partitions as usize), 0);
         for (end, id) in all.ends.iter_mut().zip(last.ids()) {

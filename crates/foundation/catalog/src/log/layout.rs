@@ -3,14 +3,13 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use serde::{Deserialize, Serialize};
-use siphasher::sip128::SipHasher13;
 use weir_runtime::{Address, version::ClusterVersion};
 
 use super::{Bounds, Log, LogLimits, Rules, TopicConfig, Write};
 use super::{deleted_topics::Forerunners, index::Partition};
 use crate::jobs::JobId;
 use crate::plan::Blueprint;
-use crate::sessions::{ClusterId, Session, SessionId, Sessions};
+use crate::sessions::{Session, SessionId, Sessions};
 use crate::{Catalog, Event, Query};
 
 /// One would cost less. But a client whose only connection goes silent may wait long before it asks another broker.
@@ -110,6 +109,9 @@ pub struct Topic {
     pub(super) timeline: u64,
     #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
     pub(super) readers: super::Readers,
+    /// It has one if it was made, or brought back, at cluster version 4.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub(super) lineage: Option<super::lineage::Lineage>,
 }
 
 impl Topic {
@@ -134,22 +136,17 @@ impl Topic {
         self.id(0)
     }
 
-    /// Its topic id, if it is called `name` in `cluster`.
-    ///
-    /// A restore or a copy keeps the ids of the topics that it has. It gives partitions' ids out again, but on another timeline.
-    pub fn identity(&self, name: &str, cluster: ClusterId) -> u128 {
-        let made_as = [name.as_bytes(), &self.first().0.to_le_bytes()].concat();
-        // Kafka's tools would take an id for an option if its Base64 began with a hyphen, which needs the highest bit.
-        SipHasher13::new_with_keys(cluster.fingerprint(), self.timeline).hash(&made_as).as_u128() >> 1
-    }
-
     /// Whether a deleted topic has had its name.
     pub fn is_recreated(&self) -> bool {
         self.forerunners.is_some()
     }
 
-    /// Where partition `number` of a deleted topic of its name has ended, if this one began at 0 all the same. That was so
-    /// before cluster version 3.
+    /// Whether it began at 0 all the same. That was so before cluster version 3.
+    pub fn reuses_offsets(&self) -> bool {
+        self.forerunners.as_ref().is_some_and(|it| !it.ends.is_empty())
+    }
+
+    /// Where partition `number` of a deleted topic of its name has ended, if this one [reuses offsets](Topic::reuses_offsets).
     pub fn former_end(&self, number: i32) -> i64 {
         self.forerunners.as_ref().and_then(|it| it.ends.get(number as usize)).copied().unwrap_or(0)
     }
@@ -287,7 +284,9 @@ impl Log {
                 None => forerunners.map(|it| Forerunners { ends: Vec::new(), ..it }),
             };
         }
-        let (topic, first) = (self.layout.topics.entry(name.clone()).or_default(), self.partitions.len());
+        let new =
+            Topic { lineage: (version >= ClusterVersion::FOURTH).then(|| self.lineage_of(&name)), ..Topic::default() };
+        let (topic, first) = (self.layout.topics.entry(name.clone()).or_insert(new), self.partitions.len());
         self.partitions.resize(first + (count - topic.partitions) as usize, Partition::empty(bounds));
         topic.runs.push((topic.partitions, PartitionId(first as u32)));
         (topic.partitions, topic.forerunners) = (count, forerunners);

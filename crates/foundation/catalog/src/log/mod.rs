@@ -22,6 +22,7 @@ mod job_hold;
 mod lateness;
 mod layout;
 mod leeway;
+mod lineage;
 mod order;
 mod output;
 mod peaks;

@@ -162,6 +162,7 @@ impl Command for UndeleteTopic {
             // A job may have asked for its name to be kept for ever meanwhile, and does so only once.
             log.layout.rules.add_defaults(&name, &mut topic.config);
             topic.epochs.end_life();
+            topic.lineage = Some(log.lineage_of(&name));
         }
         log.deleted_topics.remove(&name, &topic);
         log.history.take_back(extents, flushes, context.index);

@@ -6,13 +6,17 @@
 //! - the deleted topic stored all its earlier numbers, and
 //! - its client has [insisted](crate::doubt::Gaps::is_insisted_on). One that counts from 0 again could have a second batch
 //!   that matches by chance.
+//!
+//! A record that failed while there was no topic has used up a number too, and aiokafka never begins a new epoch. So a stream
+//! may also begin at any number, if its client has insisted on that one batch and has shown no other. It has then given up
+//! all before it.
 
 use std::rc::Rc;
 
 use weir_catalog::log::FormerPartitions;
 use weir_runtime::{faults::reached, version::ClusterVersion};
 
-use crate::sequencer::{self, Fate, Offer};
+use crate::sequencer::{self, Claim, Fate, Offer};
 use crate::{broker::Broker, door::Guest, doubt::Sent, staging::ValidBatch};
 
 /// Marks those of `batches` that [carry on](ValidBatch::carries_on). Each comes with its stream, if it has one.
@@ -21,20 +25,31 @@ pub(super) async fn mark(
     guest: &Guest,
     batches: impl Iterator<Item = (&mut ValidBatch, &Option<Sent>)>,
 ) {
-    let is_insisted_on =
-        |stream| broker.gaps.borrow().get(&guest.allowance.user).is_some_and(|gaps| gaps.is_insisted_on(stream));
-    for (batch, _) in batches.filter(|(_, sent)| sent.is_some_and(|it| is_insisted_on(it.stream))) {
+    let insistence = |sent: &Sent| {
+        let gaps = broker.gaps.borrow();
+        gaps.get(&guest.allowance.user).filter(|gaps| gaps.is_insisted_on(sent.stream)).map(|gaps| gaps.is_alone(*sent))
+    };
+    for (batch, is_alone) in batches.filter_map(|(batch, sent)| Some((batch, insistence(sent.as_ref()?)?))) {
         if broker.meta.version() >= ClusterVersion::SECOND {
-            batch.carries_on = broker.patiently(Box::pin(follows_on(broker, guest, batch))).await.unwrap_or(false);
+            let looking = Box::pin(follows_on(broker, guest, batch, is_alone));
+            batch.carries_on = broker.patiently(looking).await.unwrap_or(false);
         }
     }
 }
 
-async fn follows_on(broker: &Broker, guest: &Guest, batch: &ValidBatch) -> bool {
+async fn follows_on(broker: &Broker, guest: &Guest, batch: &ValidBatch, is_alone: bool) -> bool {
     reached("log-looks-in-deleted-topics");
     let _slot = guest.allowance.history_read().await;
     let offer = Offer { records: batch.records, claim: batch.claim, ..Offer::default() };
     let former = broker.meta.query(FormerPartitions(batch.partition)).await;
-    let fates = sequencer::foresee(broker, &Vec::from_iter(former.into_iter().map(|it| (it, offer)))).await;
+    let offers = Vec::from_iter(former.into_iter().map(|partition| (partition, offer)));
+    // With the number 0, a batch of the first epoch passes only if the stream has none here.
+    if let Some(claim) = batch.claim.filter(|claim| is_alone && claim.epoch == 0 && !offers.is_empty()) {
+        let beginning = Offer { claim: Some(Claim { first: 0, ..claim }), ..offer };
+        if let [Fate::Appended(_)] = sequencer::foresee(broker, &[(batch.partition, beginning)]).await[..] {
+            return true;
+        }
+    }
+    let fates = sequencer::foresee(broker, &offers).await;
     fates.iter().any(|fate| matches!(fate, Fate::Appended(_) | Fate::Repeated(_) | Fate::Reused(Some(_))))
 }

@@ -29,18 +29,19 @@ pub(super) async fn topics(
 ) -> Result<DeleteTopicsResponse> {
     check_commands(asked_in(&request).count())?;
     broker.refresh_layout().await?;
+    let naming = guest.habits.naming(broker.meta.version());
     // If the name passes to another topic from here on, the catalog refuses this request as overtaken.
     let asked = Vec::from_iter(asked_in(&request).map(|(name, id)| {
         let view = broker.view.borrow();
         let found = match name.as_ref().filter(|name| !name.is_empty()) {
             _ if id.is_nil() => possible_name(name.as_ref().map_or("", |name| name.as_str())),
-            None => view.topic_name(id).map(str::to_owned).map_err(Failure::from),
+            None => view.topic_name(id, naming).map(str::to_owned).map_err(Failure::from),
             Some(_) => Err(Failure::new(ErrorCode::InvalidRequest, "give a topic's name or its id, but not both")),
         };
         let result = match &found {
             Ok(name) => DeletableTopicResult::default()
                 .with_name(Some(TopicName(text(name))))
-                .with_topic_id(view.topic_id(name)),
+                .with_topic_id(view.topic_id(name, naming)),
             Err(_) => DeletableTopicResult::default().with_name(name).with_topic_id(id),
         };
         (result, found.map(TopicChange::Delete))

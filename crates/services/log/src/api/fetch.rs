@@ -25,7 +25,7 @@ use crate::{
     history,
     restoring::{Literacy, restore},
     stretch::Stretch,
-    view::Reach,
+    view::{Naming, Reach},
 };
 
 const LARGEST_RESPONSE: usize = 16 << 20;
@@ -92,11 +92,11 @@ fn cut_after_empty_batches(response: &mut FetchResponse) -> bool {
 /// Gives the topics that are asked for by id their names, as far as they exist. [`resolve`] checks the ids again.
 async fn name_topics(broker: &Broker, request: &mut FetchRequest) -> Result<()> {
     let mut by_id = Vec::from_iter(request.topics.iter_mut().filter(|topic| !topic.topic_id.is_nil()));
-    if by_id.iter().any(|topic| broker.view.borrow().topic_name(topic.topic_id).is_err()) {
+    if by_id.iter().any(|topic| broker.view.borrow().topic_name(topic.topic_id, Naming::Own).is_err()) {
         broker.refresh_layout().await?;
     }
     for topic in &mut by_id {
-        topic.topic = TopicName(text(broker.view.borrow().topic_name(topic.topic_id).unwrap_or_default()));
+        topic.topic = TopicName(text(broker.view.borrow().topic_name(topic.topic_id, Naming::Own).unwrap_or_default()));
     }
     Ok(())
 }
@@ -200,7 +200,7 @@ fn resolve(broker: &Broker, reach: Reach, request: &FetchRequest) -> Cursors {
     let (view, mut named) = (broker.view.borrow(), BTreeSet::new());
     let size_of = Literacy::of(request).size_of();
     let cursors = asked_in(request).map(|(topic, asked)| {
-        if !topic.topic_id.is_nil() && view.topic_name(topic.topic_id)? != topic.topic.as_str() {
+        if !topic.topic_id.is_nil() && view.topic_name(topic.topic_id, Naming::Own)? != topic.topic.as_str() {
             return Err(ErrorCode::UnknownTopicId);
         }
         let partition = view.find_within(reach, &topic.topic, asked.partition)?;

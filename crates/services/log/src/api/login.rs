@@ -11,8 +11,8 @@ use weir_runtime::Connection;
 use weir_security::scram::{Greeting, MECHANISM, Refusal};
 use weir_security::{Login, Users};
 
-use super::{Call, VERSIONS, text, versions};
-use crate::habits::Habits;
+use super::{Call, text, versions};
+use crate::{broker::Broker, habits::Habits};
 
 /// librdkafka wants version 0 of the handshake listed, although it then sends 1. Only 1 is served.
 const LOGIN_VERSIONS: &[(ApiKey, i16, i16)] = &[(ApiKey::SaslHandshake, 0, 1), (ApiKey::SaslAuthenticate, 0, 2)];
@@ -20,8 +20,8 @@ const LOGIN_VERSIONS: &[(ApiKey, i16, i16)] = &[(ApiKey::SaslHandshake, 0, 1), (
 const MOST_OPENING_REQUESTS: usize = 4;
 
 /// Gives a stranger one try. Any request out of its turn ends the connection, as in Apache Kafka.
-pub(crate) async fn log_in(link: &mut Connection, users: &Users, habits: &Habits) -> Result<Login> {
-    agree_on_mechanism(link, habits).await?;
+pub(crate) async fn log_in(broker: &Broker, link: &mut Connection, users: &Users, habits: &Habits) -> Result<Login> {
+    agree_on_mechanism(broker, link, habits).await?;
 
     let (call, message) = receive_step(link).await?;
     let greeting = Greeting::parse(&message);
@@ -32,13 +32,13 @@ pub(crate) async fn log_in(link: &mut Connection, users: &Users, habits: &Habits
     answer_step(link, call, challenge.verify(&message)).await
 }
 
-async fn agree_on_mechanism(link: &mut Connection, habits: &Habits) -> Result<()> {
+async fn agree_on_mechanism(broker: &Broker, link: &mut Connection, habits: &Habits) -> Result<()> {
     for _ in 0..MOST_OPENING_REQUESTS {
         let frame = link.receiver.receive().await?;
         match Call::read(&frame)? {
             (ApiKey::ApiVersions, call) => {
                 habits.note_request(ApiKey::ApiVersions, call.version);
-                let response = versions(&[VERSIONS, LOGIN_VERSIONS].concat());
+                let response = versions(broker, LOGIN_VERSIONS);
                 let is_served = call.is_served(ApiKey::ApiVersions);
                 if is_served && let Ok(greeting) = call.decode::<ApiVersionsRequest>(frame) {
                     habits.note_name(&greeting.client_software_name);

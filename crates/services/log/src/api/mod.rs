@@ -82,6 +82,9 @@ const VERSIONS: &[(ApiKey, i16, i16)] = &[
 /// topic. By its name, it goes on with the first record.
 const FETCH_BY_ID: (ApiKey, i16, i16) = (ApiKey::Fetch, 13, 13);
 
+/// It is listed only while clients are [told of any epoch](epochs::Announcer).
+const EPOCH_ENDS: (ApiKey, i16, i16) = (ApiKey::OffsetForLeaderEpoch, 2, 4);
+
 /// The rest of a request's work, which gives the response unless the client wants none.
 pub(crate) type Answer<'a> = LocalBoxFuture<'a, Result<Option<Bytes>>>;
 
@@ -104,7 +107,7 @@ pub(crate) async fn begin<'a>(
     guest.habits.note_request(key, call.version);
     if !call.is_served(key) {
         ensure!(key == ApiKey::ApiVersions, "version {} of {key:?} is not supported", call.version);
-        return Ok(ready(call.offer_older(versions(VERSIONS))).boxed_local());
+        return Ok(ready(call.offer_older(versions(broker, &[]))).boxed_local());
     }
     if key == ApiKey::Produce {
         return produce::begin(broker, guest, pace, line, rights, call, frame).await;
@@ -124,6 +127,7 @@ async fn respond(broker: &Rc<Broker>, key: ApiKey, line: Line, asked: Asked<'_>)
         ApiKey::ApiVersions => asked.serve(async |it| Ok(greet(broker, guest, it).await)).await,
         ApiKey::Fetch => asked.serve(async |it| fetch::fetch(broker, guest, reach, it, version).await).await,
         ApiKey::ListOffsets => asked.serve(async |it| list_offsets::list(broker, guest, it).await).await,
+        ApiKey::OffsetForLeaderEpoch => asked.serve(async |it| epochs::ends(broker, guest, it).await).await,
         ApiKey::Metadata => asked.serve(async |it| topics::describe(broker, guest, it, version).await).await,
         ApiKey::CreateTopics => asked.serve(async |it| topics::create(broker, guest, line, it, version).await).await,
         ApiKey::CreatePartitions => asked.serve(async |it| topics::grow(broker, guest, line, it).await).await,
@@ -211,7 +215,7 @@ impl Call {
     fn is_served(self, key: ApiKey) -> bool {
         VERSIONS
             .iter()
-            .chain([&FETCH_BY_ID])
+            .chain([&FETCH_BY_ID, &EPOCH_ENDS])
             .any(|&(served, min, max)| served == key && (min..=max).contains(&self.version))
     }
 
@@ -254,13 +258,13 @@ async fn greet(broker: &Broker, guest: &Guest, request: ApiVersionsRequest) -> A
     if guest.habits.has_only_greeted() && guest.greeted_after.get().is_none() {
         guest.greeted_after.set(Some(Line::present_date(broker).await));
     }
-    stall::try_write_if_asked(broker, guest, &request, versions(VERSIONS)).await
+    stall::try_write_if_asked(broker, guest, &request, versions(broker, &[])).await
 }
 
-fn versions(served: &[(ApiKey, i16, i16)]) -> ApiVersionsResponse {
-    let served = served.iter().map(|&(key, min, max)| {
-        ApiVersion::default().with_api_key(key as i16).with_min_version(min).with_max_version(max)
-    });
+fn versions(broker: &Broker, others: &[(ApiKey, i16, i16)]) -> ApiVersionsResponse {
+    let served = VERSIONS.iter().chain(others).chain(epochs::Announcer::is_needed(broker).then_some(&EPOCH_ENDS)).map(
+        |&(key, min, max)| ApiVersion::default().with_api_key(key as i16).with_min_version(min).with_max_version(max),
+    );
     ApiVersionsResponse::default().with_api_keys(served.collect())
 }
 

@@ -142,6 +142,13 @@ impl Guarded for ListOffsetsRequest {
     }
 }
 
+impl Guarded for OffsetForLeaderEpochRequest {
+    fn refusal(&self, rights: &Rights) -> Option<OffsetForLeaderEpochResponse> {
+        let refusal = offset_for_leader_epoch_response::EpochEndOffset::default().with_error_code(for_topic());
+        (!rights.allow_some(Right::Read)).then(|| super::epochs::answer_each(self, |_, _, _| refusal.clone()))
+    }
+}
+
 impl Guarded for OffsetCommitRequest {
     fn refusal(&self, rights: &Rights) -> Option<OffsetCommitResponse> {
         let topics = self.topics.iter().map(|topic| {

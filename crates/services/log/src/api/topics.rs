@@ -14,12 +14,16 @@ use weir_catalog::log::{
     AddPartitions, CanOutput, CreateTopic, MOST_TOPIC_PARTITIONS, NAME_WAS_USED, OutputRefusal, Topic, TopicChange,
     TopicConfig, TopicRefusal, check_topic_name,
 };
-use weir_kafka::{ErrorCode, TopicId, tell_deployment};
+use weir_kafka::{ErrorCode, tell_deployment};
 use weir_runtime::version::ClusterVersion;
 
 use super::configs::{checked, current_options};
-use super::{Failure, Line, changes::submit, check_commands, text};
-use crate::{broker::Broker, door::Guest, view::View};
+use super::{Failure, Line, changes::submit, check_commands, epochs::Announcer, text};
+use crate::{
+    broker::Broker,
+    door::Guest,
+    view::{Naming, View},
+};
 
 const COPIES: i16 = 3;
 const NO_ASSIGNMENTS: &str = "Weir places partitions itself; give a number of partitions instead";
@@ -35,6 +39,7 @@ pub(super) async fn describe(
     version: i16,
 ) -> Result<MetadataResponse> {
     broker.refresh_layout().await?;
+    let (announcer, naming) = (Announcer::of(broker, guest).await?, guest.habits.naming(broker.meta.version()));
     guest.allowance.take_turn().await;
     let view = broker.view.borrow();
     ensure!(view.is_up(), "the catalog takes this broker for down");
@@ -47,10 +52,12 @@ pub(super) async fn describe(
     match request.topics.filter(|topics| version > 0 || !topics.is_empty()) {
         Some(topics) => {
             for topic in topics {
-                match (topic.name.filter(|_| topic.topic_id.is_nil()), view.topic_name(topic.topic_id)) {
+                // A user who may not see a topic learns neither its id, nor its name from that.
+                let named = view.topic_name(topic.topic_id, naming).ok().filter(|name| rights.concern(name));
+                match (topic.name.filter(|_| topic.topic_id.is_nil()), named) {
                     (Some(name), _) => names.insert(name),
-                    (None, Ok(name)) => names.insert(TopicName(text(name))),
-                    (None, Err(_)) => unknown_ids.insert(topic.topic_id),
+                    (None, Some(name)) => names.insert(TopicName(text(name))),
+                    (None, None) => unknown_ids.insert(topic.topic_id),
                 };
             }
         }
@@ -74,11 +81,12 @@ pub(super) async fn describe(
     });
     let describe = |name: TopicName| {
         if rights.concern(&name) {
-            return describe_topic(&view, name, shown);
+            let id = view.topic_id(&name, naming);
+            return describe_topic(&view, name, shown, announcer).with_topic_id(id);
         }
         guest.visitor.note_refusal(&format!("Metadata of {}", name.as_str()));
         let refusal = MetadataResponseTopic::default().with_error_code(ErrorCode::TopicAuthorizationFailed.code());
-        refusal.with_topic_id(view.topic_id(&name)).with_name(Some(name))
+        refusal.with_name(Some(name))
     };
     Ok(response
         .with_cluster_id(Some(text(broker.meta.cluster().log_id())))
@@ -96,8 +104,13 @@ fn only_leader(request: &MetadataRequest) -> BrokerId {
     BrokerId(if request.allow_auto_topic_creation { 0 } else { 1 })
 }
 
-fn describe_topic(view: &View, name: TopicName, only_leader: Option<BrokerId>) -> MetadataResponseTopic {
-    let described = MetadataResponseTopic::default().with_topic_id(view.topic_id(&name)).with_name(Some(name.clone()));
+fn describe_topic(
+    view: &View,
+    name: TopicName,
+    only_leader: Option<BrokerId>,
+    announcer: Option<Announcer>,
+) -> MetadataResponseTopic {
+    let described = MetadataResponseTopic::default().with_name(Some(name.clone()));
     let Some(topic) = view.layout.topics.get(name.as_str()) else {
         return described.with_error_code(ErrorCode::UnknownTopicOrPartition.code());
     };
@@ -109,6 +122,7 @@ fn describe_topic(view: &View, name: TopicName, only_leader: Option<BrokerId>) -
             .with_partition_index(number)
             .with_error_code(if leader.is_some() { 0 } else { ErrorCode::LeaderNotAvailable.code() })
             .with_leader_id(leader.unwrap_or(BrokerId(-1)))
+            .with_leader_epoch(announcer.and_then(|it| it.epoch(topic, partition)).unwrap_or(-1))
             .with_replica_nodes(Vec::from_iter(leader))
             .with_isr_nodes(Vec::from_iter(leader));
         Some(described)
@@ -132,7 +146,9 @@ pub(super) async fn create(
     let outcomes = submit(broker, guest, line, changes).await?;
     let tells_ids = version >= 7 && !request.validate_only && broker.refresh_layout().await.is_ok();
     let results = request.topics.iter().zip(outcomes).map(|(topic, outcome)| {
-        let id = if tells_ids && outcome.is_ok() { broker.view.borrow().topic_id(&topic.name) } else { TopicId::nil() };
+        let naming =
+            if tells_ids && outcome.is_ok() { guest.habits.naming(broker.meta.version()) } else { Naming::Withheld };
+        let id = broker.view.borrow().topic_id(&topic.name, naming);
         let result = CreatableTopicResult::default().with_name(topic.name.clone()).with_topic_id(id);
         match outcome {
             Ok(_) => result.with_error_message(None).with_num_partitions(count(topic)).with_replication_factor(COPIES),

@@ -9,10 +9,10 @@ use std::cell::Cell;
 
 use kafka_protocol::messages::ApiKey;
 use tokio::sync::Notify;
-use weir_runtime::Moment;
+use weir_runtime::{Moment, version::ClusterVersion};
 
 pub(crate) use self::outdating::CLOSED_EVERYWHERE;
-use crate::view::Reach;
+use crate::view::{Naming, Reach};
 
 /// Clients that send no change a second time, by how their software's name or their default id begins.
 const CLIENTS: [(&str, Software); 6] = [
@@ -63,6 +63,9 @@ impl Purpose {
 #[derive(Default)]
 pub(crate) struct Habits {
     software: Cell<Option<Software>>,
+    is_franz_go: Cell<bool>,
+    /// Whether its id is sarama's default, which nobody gives to another client.
+    is_surely_sarama: Cell<bool>,
     /// The version in which it asked for versions, if it did.
     greeting: Cell<Option<i16>>,
     /// Whether it has taken its one leader by that broker's other id, since it last asked who leads.
@@ -79,6 +82,8 @@ pub(crate) struct Habits {
 impl Habits {
     /// `name` is that of the client's software, or its id.
     pub fn note_name(&self, name: &str) {
+        self.is_franz_go.update(|known| known || name == "kgo");
+        self.is_surely_sarama.update(|known| known || name == "sarama");
         self.software.update(|known| known.or_else(|| Some(CLIENTS.iter().find(|(it, _)| name.starts_with(it))?.1)));
     }
 
@@ -113,7 +118,7 @@ impl Habits {
 
     /// kafkajs greets on its first connection only. sarama, if it is set to an old version of Kafka, never does.
     fn may_be_kafkajs(&self) -> bool {
-        matches!(self.greeting.get(), None | Some(2)) && self.software.get() != Some(Software::Sarama)
+        matches!(self.greeting.get(), None | Some(2)) && !self.is_surely_sarama.get()
     }
 
     /// Whether one broker is to pass for the leader of all partitions.
@@ -129,6 +134,16 @@ impl Habits {
         let is_old =
             matches!((key, version), (ApiKey::Produce, ..=7) | (ApiKey::Fetch, ..=11) | (ApiKey::DeleteRecords, ..=1));
         if is_old && self.may_be_kafkajs() { Reach::All } else { Reach::Led }
+    }
+
+    /// franz-go keeps the first id that it sees under a name. With another, it fails each commit by itself and tells only its
+    /// log. With none, as 0.3.0 would give it after the way back, it never follows a leader again.
+    pub fn naming(&self, cluster: ClusterVersion) -> Naming {
+        match self.is_franz_go.get() {
+            true if cluster < ClusterVersion::THIRD => Naming::Withheld,
+            true => Naming::Lasting,
+            false => Naming::Own,
+        }
     }
 
     /// kafka-go 0.4 goes back to offset 1 if an answer ends with a batch that has no records.

@@ -11,7 +11,7 @@ use weir_simulator::{Machine, check_seeds};
 use crate::topics::{deleting_records, fill};
 use crate::world::*;
 
-fn who_leads() -> MetadataRequest {
+pub fn who_leads() -> MetadataRequest {
     let topic = MetadataRequestTopic::default().with_name(Some(topic_name(TOPIC)));
     MetadataRequest::default().with_topics(Some(vec![topic]))
 }
@@ -210,7 +210,7 @@ fn another_leader_serves_no_record_whose_deletion_is_confirmed() {
 fn sarama_is_shown_the_true_leaders_and_the_batches_of_any_named_client_fail_one_by_one() {
     check_seeds(0..1, async |simulation| {
         let world = World::start(&simulation, 2, |_| {}).await;
-        for name in ["sarama", "kafka-python-producer-1"] {
+        for name in ["sarama", "sarama-replacement", "kafka-python-producer-1"] {
             let partitions = call_as(name, &world, 6, who_leads()).await.topics.remove(0).partitions;
             assert_eq!(partitions[0].leader_id != partitions[1].leader_id, name == "sarama");
             let request = to_both(TOPIC, ["small", &"x".repeat(2 << 20)], world.new_producer().await);
@@ -219,7 +219,7 @@ fn sarama_is_shown_the_true_leaders_and_the_batches_of_any_named_client_fail_one
     });
 }
 
-async fn call_as<R: Request>(name: &'static str, world: &World, version: i16, request: R) -> R::Response {
+pub async fn call_as<R: Request>(name: &'static str, world: &World, version: i16, request: R) -> R::Response {
     let header = RequestHeader::default().with_request_api_key(R::KEY).with_request_api_version(version);
     let mut frame = BytesMut::new();
     header.with_client_id(Some(name.into())).encode(&mut frame, R::header_version(version)).unwrap();

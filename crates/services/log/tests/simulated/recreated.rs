@@ -226,3 +226,24 @@ fn a_group_whose_offsets_are_deleted_in_the_new_topic_starts_as_its_members_choo
         assert_eq!(committed(&world).await, None);
     });
 }
+
+/// aiokafka has used up a number for the record that failed while there was no topic, and never begins a new epoch.
+#[test]
+fn a_producer_that_has_given_a_batch_up_begins_behind_it_in_the_new_topic() {
+    simulate(0, async |simulation| {
+        let world = World::start(&simulation, 1, |_| {}).await;
+        let producer = world.new_producer().await;
+        let request = |value, number| produce(batch(value, 0, Some(producer.after(number))));
+        write(&mut tool(&world).await, request("old", 0)).await.unwrap();
+        make_again_with(&world, 0).await;
+        let mut connection = tool(&world).await;
+        for _ in 0..5 {
+            assert_eq!(write(&mut connection, request("new", 2)).await, Err(ErrorCode::NotEnoughReplicas));
+        }
+        for (value, number, offset) in [("new", 2, 1), ("new", 2, 1), ("next", 3, 2)] {
+            assert_eq!(write(&mut connection, request(value, number)).await, Ok(offset));
+        }
+        world.expect_gap(&mut connection, request("behind a gap", 5)).await;
+        assert_eq!(world.values_from(1).await, ["new", "next"]);
+    });
+}

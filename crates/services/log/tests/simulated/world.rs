@@ -13,6 +13,7 @@ use weir_kafka::{
     Sequence, TopicPartition,
 };
 use weir_log::{LogLimits, LogPolicy, Settings, SimulatedBrokers};
+use weir_runtime::version::{ClusterVersion, Versions};
 use weir_simulator::{Machine, Simulation};
 use weir_store::SimulatedCluster;
 
@@ -57,6 +58,12 @@ impl World {
     /// A cluster that was never founded is at version 1, as is one whose version has yet to be raised.
     pub async fn start_at_first_version(simulation: &Simulation) -> World {
         World::add_brokers(simulation, SimulatedCluster::start(simulation, 5).await, 1, |_| {}).await
+    }
+
+    /// One that Weir 0.3.0 has founded.
+    pub async fn start_at_second_version(simulation: &Simulation) -> World {
+        simulation.install(Versions { newest: ClusterVersion::SECOND, ..Versions::SOURCE });
+        World::start(simulation, 1, |_| {}).await
     }
 
     async fn add_brokers(

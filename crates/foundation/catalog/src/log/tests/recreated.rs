@@ -187,3 +187,27 @@ fn a_deleted_name_costs_little_however_often_it_is_used() {
     let costs = [cost_of_each(|number| format!("a-name-of-20-bytes{number:02x}")), cost_of_each(|_| "same".into())];
     assert!(costs[0] <= 100 && costs[1] <= 50, "{costs:?}");
 }
+
+#[test]
+fn a_name_keeps_the_id_and_the_epochs_that_it_had_at_the_raise_to_version_4() {
+    for (made_at, has_epochs) in [(ClusterVersion::SECOND, true), (ClusterVersion::THIRD, false)] {
+        let mut log = Fixture::at(made_at, 1);
+        log.delete("topic");
+        log.create("topic", 1);
+        let (second, told) = (log.topic("topic").first(), log.topic("topic").identity("topic", ClusterId(1)));
+        let check = |log: &Fixture| {
+            let topic = log.topic("topic");
+            assert_eq!((topic.identity_of_name("topic", ClusterId(1)), topic.has_epochs()), (told, has_epochs));
+        };
+        check(&log);
+        log.catalog.plan.version = ClusterVersion::FOURTH;
+        log.delete("topic");
+        log.create("topic", 2);
+        log.grow(3);
+        check(&log);
+        assert_ne!(log.topic("topic").identity("topic", ClusterId(1)), told);
+        log.delete("topic");
+        log.apply(UndeleteTopic(if has_epochs { second } else { PartitionId(0) })).unwrap();
+        check(&log);
+    }
+}
