@@ -41,6 +41,11 @@ impl TopicConfig {
         self.limit("min.compaction.lag.ms").unwrap_or(0).max(LEAST_COMPACTION_LAG_MS)
     }
 
+    /// For how long a record may wait for its first compaction, however little else is new.
+    pub(super) fn most_compaction_lag_ms(&self) -> Option<u64> {
+        self.limit("max.compaction.lag.ms").filter(|&ms| ms < i64::MAX as u64)
+    }
+
     pub(super) fn tombstone_ms(&self) -> u64 {
         self.limit("delete.retention.ms").unwrap_or(86_400_000)
     }

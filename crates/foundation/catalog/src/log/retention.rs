@@ -385,6 +385,12 @@ impl Log {
         kept.filter(|(id, _)| !extents.is_offloaded(**id)).map(|(id, _)| extents.confirmed_bytes(*id)).sum()
     }
 
+    /// No record of `partition` from `offset` on is older than this.
+    pub(super) fn greatest_age_ms(&self, partition: PartitionId, offset: i64) -> u64 {
+        let before = self.history.marks.iter().rfind(|mark| mark.end_of(partition) <= offset);
+        self.clock_ms - before.map_or(0, |mark| mark.clock_ms)
+    }
+
     /// Where `partition` ended at the newest mark that is old enough to go.
     pub(super) fn end_of_old(&self, partition: PartitionId) -> Option<i64> {
         self.history.marks.iter().rfind(|mark| self.is_old(mark)).map(|mark| mark.end_of(partition))

@@ -153,8 +153,7 @@ impl Query for DueRewrites {
             let partition = Some(&log.partitions[id.0 as usize]).filter(|it| it.leader == Some(self.0))?;
             let may_compact = log.may_compact(name) && held.allow(id, partition.segments.compaction_end());
             let limit = log.copy_limit(id, leeway);
-            let compacting =
-                |limit| may_compact.then(|| partition.due_compaction(id, config, log.clock_ms, limit)).flatten();
+            let compacting = |limit| may_compact.then(|| partition.due_compaction(id, config, log, limit)).flatten();
             // Only the broker can find out how little a compaction would leave.
             let room = Some(catalog.extents.room_for_copies() / u64::from(log.layout.topics[name].partitions));
             let within_room =
@@ -251,18 +250,13 @@ impl Partition {
         is_due.then_some(Rewriting { partition, version: *version, from, to, compaction: None })
     }
 
-    fn due_compaction(
-        &self,
-        partition: PartitionId,
-        config: &TopicConfig,
-        clock_ms: u64,
-        limit: i64,
-    ) -> Option<Rewriting> {
+    fn due_compaction(&self, partition: PartitionId, config: &TopicConfig, log: &Log, limit: i64) -> Option<Rewriting> {
         let (segments, from) = (&self.segments, self.bounds.start);
         let (clean_end, end) = (segments.clean_end.max(from), segments.compaction_end().min(limit));
-        let expired = segments.tombstones.filter(|&(_, since_ms)| clock_ms - since_ms >= config.tombstone_ms());
+        let expired = segments.tombstones.filter(|&(_, since_ms)| log.clock_ms - since_ms >= config.tombstone_ms());
         let (dirty, all) = (self.bytes_between(clean_end, end) as f64, self.bytes_between(from, end) as f64);
-        let is_due = expired.is_some() || (clean_end < end && dirty >= all * config.dirty_ratio());
+        let is_late = config.most_compaction_lag_ms().is_some_and(|ms| log.greatest_age_ms(partition, clean_end) >= ms);
+        let is_due = expired.is_some() || (clean_end < end && (is_late || dirty >= all * config.dirty_ratio()));
         let across = segments.entries.iter().find(|entry| entry.base_offset < end && end < entry.next_offset);
         let compaction =
             Some(Compaction { clean_end, end, tombstones_end: expired.map_or(0, |(end, _)| end), room: None });

@@ -55,8 +55,9 @@ fn a_bad_topic_or_a_transaction_is_refused() {
     check_seeds(0..1, async |simulation| {
         let world = World::start(&simulation, 1, |_| {}).await;
         let topic = |name, count| CreatableTopic::default().with_name(topic_name(name)).with_num_partitions(count);
-        let deadline =
-            CreatableTopicConfig::default().with_name("max.compaction.lag.ms".into()).with_value(Some("1".into()));
+        let deadline = CreatableTopicConfig::default()
+            .with_name("message.timestamp.before.max.ms".into())
+            .with_value(Some("1".into()));
         let cases = [
             (topic(TOPIC, 1), ErrorCode::TopicAlreadyExists),
             (topic("a/b", 1), ErrorCode::InvalidTopicException),

@@ -256,3 +256,27 @@ fn planted_bugs_are_caught() {
     PlantedBug::new("log-frees-before-copying", "cannot be read").assert_caught(0..20, outlasting);
     PlantedBug::new("log-drops-tombstones-early", "last record is gone").assert_caught(0..20, compacting);
 }
+
+/// A mirror's retention changes in the same request as this setting, so it must not be refused.
+#[test]
+fn a_record_waits_for_its_compaction_no_longer_than_the_topic_allows() {
+    check_seeds(0..1, async |simulation| {
+        let world = World::start(&simulation, 1, |_| {}).await;
+        configure(&world, &[("cleanup.policy", "compact"), ("min.cleanable.dirty.ratio", "0.9")]).await.unwrap();
+        let producer = Producer::new(&world.client, ProducerSettings::default(), &[TOPIC], |_| {}).await.unwrap();
+        let mut sent: Vec<Sent> = Vec::new();
+        for keys in [0..20, 0..1] {
+            for key in keys.map(|key| key.to_string().into_bytes()) {
+                producer.send(producer.topic(TOPIC).unwrap(), 0, Some(&key), Some(b"value"), 0).await;
+                sent.push((0, Some(key), Some(b"value".into())));
+            }
+            producer.flush().await.unwrap();
+            pass(&world, 360).await;
+        }
+        for (lag_ms, first_left) in [("86400000", 0), ("300000", 1)] {
+            configure(&world, &[("max.compaction.lag.ms", lag_ms)]).await.unwrap();
+            pass(&world, 30).await;
+            assert_eq!(read(&world, &sent).await, Vec::from_iter(first_left..21));
+        }
+    });
+}

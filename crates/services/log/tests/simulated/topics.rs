@@ -87,7 +87,7 @@ fn a_setting_is_honoured_or_refused_with_all_beside_it() {
         for bad in [
             ("retention.ms", "-2"),
             ("retention.ms", "1h"),
-            ("max.compaction.lag.ms", "1"),
+            ("max.compaction.lag.ms", "0"),
             ("message.timestamp.before.max.ms", "1"),
             ("message.timestamp.after.max.ms", "1"),
             ("message.timestamp.type", "LogAppendTime"),
