@@ -4,7 +4,7 @@ use std::{cmp::Reverse, collections::BTreeSet, rc::Rc, time::Duration};
 
 use bytes::Bytes;
 use kafka_protocol::messages::{
-    ConsumerGroupHeartbeatRequest, ConsumerGroupHeartbeatResponse, HeartbeatRequest, HeartbeatResponse,
+    ApiKey, ConsumerGroupHeartbeatRequest, ConsumerGroupHeartbeatResponse, HeartbeatRequest, HeartbeatResponse,
     JoinGroupRequest, JoinGroupResponse, LeaveGroupRequest, LeaveGroupResponse, SyncGroupRequest, SyncGroupResponse,
     join_group_response::JoinGroupResponseMember, leave_group_request::MemberIdentity,
     leave_group_response::MemberResponse,
@@ -17,7 +17,11 @@ use weir_kafka::ErrorCode;
 use weir_runtime::{Moment, faults::planted, version::ClusterVersion};
 use weir_security::Right;
 
-use super::{Line, code_of, rights::rights_of, text};
+use super::{
+    Line, code_of,
+    rights::{refuse_group, rights_of},
+    text,
+};
 use crate::group::{Group, MOST_MEMBERS, Subscriber, Welcome, size, subscriptions};
 use crate::{allowance::LOOKUP_WORK, broker::Broker, door::Guest};
 
@@ -148,7 +152,7 @@ pub(super) fn outsider(broker: &Broker, id: &str) -> Sender {
 async fn claim(broker: &Broker, guest: &Guest, origin: Origin, group_id: &str) -> Result<(), ErrorCode> {
     let command = CommitOffsets { origin, group: group_id.to_owned(), offsets: Vec::new() };
     match broker.execute_for(guest, command).await {
-        Ok(Err(GroupRefusal::NotOwn)) => Err(ErrorCode::GroupAuthorizationFailed),
+        Ok(Err(GroupRefusal::NotOwn)) => Err(refuse_group(guest, ApiKey::JoinGroup)),
         Ok(Err(GroupRefusal::OldLayout)) | Err(_) => Err(ErrorCode::CoordinatorNotAvailable),
         // A user who has no room for a new group can still read.
         Ok(_) => Ok(()),
@@ -294,6 +298,8 @@ pub(super) async fn leave(
     if let (true, sender @ Sender::Alone { .. }) = (outcomes.contains(&Ok(())), outsider(broker, &request.group_id)) {
         // Otherwise the next coordinator would wait for members that have gone.
         _ = claim(broker, guest, line.origin(guest, sender), &request.group_id).await;
+        // That may have undone the claim of a newcomer who had yet to be counted. Its first heartbeat then claims again.
+        _ = with_group(broker, &request.group_id, |group, _| Ok(std::mem::take(&mut group.renewed_at)));
     }
     if names_one || outcomes.contains(&Err(ErrorCode::NotCoordinator)) {
         return LeaveGroupResponse::default().with_error_code(code_of(&outcomes[0]));

@@ -8,7 +8,7 @@ use kafka_protocol::messages::offset_commit_response::{OffsetCommitResponseParti
 use kafka_protocol::messages::offset_delete_response::{OffsetDeleteResponsePartition, OffsetDeleteResponseTopic};
 use kafka_protocol::messages::offset_fetch_response::{OffsetFetchResponsePartition, OffsetFetchResponseTopic};
 use kafka_protocol::messages::{
-    BrokerId, DeleteGroupsRequest, DeleteGroupsResponse, FindCoordinatorRequest, FindCoordinatorResponse,
+    ApiKey, BrokerId, DeleteGroupsRequest, DeleteGroupsResponse, FindCoordinatorRequest, FindCoordinatorResponse,
     OffsetCommitRequest, OffsetCommitResponse, OffsetDeleteRequest, OffsetDeleteResponse, OffsetFetchRequest,
     OffsetFetchResponse, TopicName, delete_groups_response::DeletableGroupResult,
     offset_commit_request::OffsetCommitRequestPartition,
@@ -42,11 +42,16 @@ const COMMIT_WORK: usize = 64;
 
 /// What a client is told of a refusal. A request that was overtaken closes its connection, by which more old ones may
 /// come. A client that still waits for it sends it again on a new one.
-fn tell<T>(outcome: Result<T, GroupRefusal>, if_it_has_members: ErrorCode) -> Result<Result<T, ErrorCode>> {
+fn tell<T>(
+    guest: &Guest,
+    request: ApiKey,
+    outcome: Result<T, GroupRefusal>,
+    if_it_has_members: ErrorCode,
+) -> Result<Result<T, ErrorCode>> {
     match outcome {
         Ok(reply) => Ok(Ok(reply)),
         Err(GroupRefusal::TooManyGroups) => Ok(Err(ErrorCode::InvalidCommitOffsetSize)),
-        Err(GroupRefusal::NotOwn) => Ok(Err(ErrorCode::GroupAuthorizationFailed)),
+        Err(GroupRefusal::NotOwn) => Ok(Err(rights::refuse_group(guest, request))),
         Err(GroupRefusal::MayBeLate) => Ok(Err(ErrorCode::CoordinatorLoadInProgress)),
         Err(GroupRefusal::HasMembers) => Ok(Err(if_it_has_members)),
         Err(GroupRefusal::NotCoordinator) => Ok(Err(ErrorCode::NotCoordinator)),
@@ -140,7 +145,7 @@ async fn try_commit(
             origin.sent_after = sent_after.max(origin.sent_after);
             match broker.execute_for(guest, CommitOffsets { origin, group, offsets }).await? {
                 Err(GroupRefusal::OldLayout) => return Ok(None),
-                outcome => tell(outcome, ErrorCode::UnknownMemberId)?,
+                outcome => tell(guest, ApiKey::OffsetCommit, outcome, ErrorCode::UnknownMemberId)?,
             }
         }
         Err(code) => confirmed(broker, &request.group_id, Err(code)).await,
@@ -343,7 +348,7 @@ pub(super) async fn delete(
         Ok(()) => {
             let origin = line.origin(guest, outsider(broker, &group));
             let command = CommitOffsets { origin, group: group.to_string(), offsets: Vec::from_iter(offsets) };
-            tell(broker.execute_for(guest, command).await?, ErrorCode::NonEmptyGroup)?
+            tell(guest, ApiKey::OffsetDelete, broker.execute_for(guest, command).await?, ErrorCode::NonEmptyGroup)?
         }
         refusal => refusal,
     };
@@ -375,7 +380,7 @@ pub(super) async fn delete_groups(
             let outcome = match broker.execute_for(guest, command).await? {
                 // Closing would lose the answers so far. The client asks again for this group alone.
                 Err(GroupRefusal::Overtaken) if has_deleted => Err(ErrorCode::CoordinatorLoadInProgress),
-                outcome => tell(outcome, ErrorCode::NonEmptyGroup)?,
+                outcome => tell(guest, ApiKey::DeleteGroups, outcome, ErrorCode::NonEmptyGroup)?,
             };
             has_deleted |= outcome == Ok(true);
             code_of(&outcome.and_then(|was_there| was_there.then_some(()).ok_or(ErrorCode::GroupIdNotFound)))

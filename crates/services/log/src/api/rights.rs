@@ -48,6 +48,12 @@ pub(super) fn admit(guest: &Guest, right: Right, topic: &str) -> Result<(), Fail
     guest.visitor.admit(right, topic).map_err(|reason| Failure::new(ErrorCode::TopicAuthorizationFailed, reason))
 }
 
+/// For a `request` that the catalog has refused, since its group is another user's.
+pub(super) fn refuse_group(guest: &Guest, request: ApiKey) -> ErrorCode {
+    guest.visitor.note_refusal(&format!("{request:?}"));
+    ErrorCode::GroupAuthorizationFailed
+}
+
 /// Takes the topics that `guest` may not read out of a fetch, and gives their answers.
 pub(super) fn withhold_records(guest: &Guest, request: &mut FetchRequest) -> Vec<FetchableTopicResponse> {
     // A topic that is asked for by an unknown id has no name, and gets an error for that.

@@ -51,7 +51,7 @@ enum Phase {
     /// Waits for every member to join again.
     Joining { earliest_end: Moment, latest_end: Moment },
     /// Waits for the leader to share out the partitions.
-    Assigning,
+    Assigning { latest_end: Moment },
     #[default]
     Stable,
 }
@@ -93,7 +93,7 @@ impl Group {
         match self.phase {
             _ if self.is_empty() => Group::EMPTY,
             Phase::Joining { .. } => Group::JOINING,
-            Phase::Assigning => "CompletingRebalance",
+            Phase::Assigning { .. } => "CompletingRebalance",
             Phase::Stable => "Stable",
         }
     }
@@ -152,7 +152,7 @@ impl Group {
 
     /// Whether its members have yet to learn which partitions are theirs.
     pub fn is_assigning(&self) -> bool {
-        self.phase == Phase::Assigning
+        matches!(self.phase, Phase::Assigning { .. })
     }
 
     pub fn len(&self) -> usize {
@@ -255,7 +255,7 @@ impl Group {
         now: Moment,
     ) -> Result<Option<Bytes>, ErrorCode> {
         self.heartbeat(id, generation, now)?;
-        if self.phase == Phase::Assigning && self.leader == id {
+        if self.is_assigning() && self.leader == id {
             self.phase = Phase::Stable;
             self.revision += 1;
             for (id, assignment) in assignments {
@@ -286,6 +286,9 @@ impl Group {
 
     /// Drops the members that are silent or late, and ends a round of joining if it is complete.
     pub fn advance(&mut self, now: Moment) {
+        if matches!(self.phase, Phase::Assigning { latest_end } if now >= latest_end) {
+            _ = self.leave(&self.leader.clone(), now);
+        }
         let is_late = matches!(self.phase, Phase::Joining { latest_end, .. } if now >= latest_end);
         let is_alive = |member: &Member| !is_late && now - member.last_heard < member.session_timeout();
         if self.members.extract_if(.., |_, member| !member.is_joining && !is_alive(member)).count() > 0 {
@@ -300,18 +303,26 @@ impl Group {
 
     fn start_joining(&mut self, earliest_end: Moment) {
         if !matches!(self.phase, Phase::Joining { .. }) {
-            let longest = self.members.values().map(|member| member.applicant.rebalance_timeout_ms).max();
-            let latest_end = earliest_end + Duration::from_millis(longest.unwrap_or(0).into());
-            self.phase = Phase::Joining { earliest_end, latest_end };
+            self.phase = Phase::Joining { earliest_end, latest_end: earliest_end + self.rebalance_timeout() };
             for member in self.members.values_mut() {
                 (member.assignment, member.assigned_bytes) = (Bytes::new(), 0);
             }
         }
     }
 
+    fn start_assigning(&mut self, now: Moment) {
+        self.phase = Phase::Assigning { latest_end: now + self.rebalance_timeout() };
+    }
+
+    /// For how long its members may hold up a round of joining, and its leader the assignment.
+    fn rebalance_timeout(&self) -> Duration {
+        let longest = self.members.values().map(|member| member.applicant.rebalance_timeout_ms).max();
+        Duration::from_millis(longest.unwrap_or(0).into())
+    }
+
     fn end_joining(&mut self, now: Moment) {
         self.generation = self.generation.wrapping_add(1) & i32::MAX;
-        self.phase = Phase::Assigning;
+        self.start_assigning(now);
         let Some((leader, first)) = self.members.first_key_value() else { return };
         let is_shared = |name: &&String| self.members.values().all(|it| it.applicant.subscription(name).is_some());
         let shared = first.applicant.protocols.iter().map(|(name, _)| name).find(is_shared);

@@ -17,7 +17,7 @@ impl Group {
         group.members.get_mut(&group.leader).into_iter().for_each(|leader| leader.assigned_bytes = assigned_bytes);
         match phase {
             RosterPhase::Joining => group.start_joining(now),
-            RosterPhase::Assigning => group.phase = Phase::Assigning,
+            RosterPhase::Assigning => group.start_assigning(now),
             RosterPhase::Stable => {}
         }
         group
@@ -33,7 +33,7 @@ impl Group {
             phase: match self.phase {
                 _ if self.has_unnoted_topics => RosterPhase::Joining,
                 Phase::Joining { .. } => RosterPhase::Joining,
-                Phase::Assigning => RosterPhase::Assigning,
+                Phase::Assigning { .. } => RosterPhase::Assigning,
                 Phase::Stable => RosterPhase::Stable,
             },
             protocol: self.protocol.clone(),

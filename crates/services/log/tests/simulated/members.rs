@@ -69,3 +69,18 @@ fn a_coordinator_that_comes_back_takes_no_commit_that_a_former_member_left_with_
         assert_eq!(committed(&world).await, Some(50));
     });
 }
+
+#[test]
+fn a_leader_that_only_sends_heartbeats_is_expelled_once_its_assignment_is_overdue() {
+    check_seeds(0..1, async |simulation| {
+        let world = World::start(&simulation, 1, |_| {}).await;
+        let mut connection = world.connect_to_coordinator(GROUP).await;
+        let leader = connection.call(&join_request().with_rebalance_timeout_ms(45_000)).await.unwrap();
+        let heartbeat = HeartbeatRequest::default().with_group_id(GroupId(GROUP.into()));
+        let heartbeat = heartbeat.with_member_id(leader.member_id).with_generation_id(leader.generation_id);
+        for code in [0, 0, weir_kafka::ErrorCode::UnknownMemberId.code()] {
+            simulation.sleep(seconds(20)).await;
+            assert_eq!(connection.call(&heartbeat).await.unwrap().error_code, code);
+        }
+    });
+}

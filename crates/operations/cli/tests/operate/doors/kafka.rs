@@ -125,6 +125,10 @@ fn only_its_own_user_or_an_administrator_can_change_a_group() {
         assert_eq!(admin.fetch_offsets("committed", std::slice::from_ref(&partition)).await, Ok(vec![Some(5)]));
         admin.commit_offsets("committed", &[(partition, 6)]).await.unwrap();
     });
+    // The first three are for the group without members, which only the catalog knows of.
+    for (request, count) in [("OffsetCommit", "count=1"), ("DeleteGroups", "count=2"), ("JoinGroup", "count=3")] {
+        cluster.await_log("log", &["is refused", "other", request, count]);
+    }
 }
 
 #[test]

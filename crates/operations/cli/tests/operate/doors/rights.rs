@@ -43,7 +43,7 @@ impl Secured {
     }
 
     /// Waits until the log of `role` has a line with all of these `words`.
-    fn await_log(&self, role: &str, words: &[&str]) {
+    pub(super) fn await_log(&self, role: &str, words: &[&str]) {
         let has_line = || {
             let log = fs::read_to_string(self.0.dir().join(format!("m1/logs/{role}.log"))).unwrap();
             log.lines().any(|line| words.iter().all(|word| line.contains(word)))
@@ -85,6 +85,12 @@ fn a_vendor_writes_and_reads_only_its_own_topics() {
         let topics = wire.call(12, &MetadataRequest::default().with_topics(None)).await.unwrap().topics;
         let prices = TopicName("prices".into());
         let id = topics.iter().find(|it| it.name.as_ref() == Some(&prices)).unwrap().topic_id;
+        let mut outsider = Wire::stranger(&cluster).await;
+        outsider.log_in("vendor", PASSWORD).await.unwrap();
+        let asked = kafka_protocol::messages::metadata_request::MetadataRequestTopic::default();
+        let asked = vec![asked.clone().with_name(Some(prices.clone())), asked.with_topic_id(id)];
+        let told = outsider.call(12, &MetadataRequest::default().with_topics(Some(asked))).await.unwrap().topics;
+        assert!(told.len() == 2 && told[0].topic_id.is_nil() && told[1].name.is_none(), "{told:?}");
         let mut both = fetch();
         both.topics.insert(0, both.topics[0].clone().with_topic(prices.clone()));
         let by_id = fetch().with_topics(vec![
