@@ -45,7 +45,11 @@ pub(super) async fn describe(
     ensure!(view.is_up(), "the catalog takes this broker for down");
     let response = tell_deployment(&request, broker.meta.realm().deployment());
     // kafkajs also produces by its first answer, which is about all topics, if its next question fails.
-    let only_leader = guest.habits.needs_one_leader(version).then_some(only_leader(&request));
+    let has_zone = guest.whereabouts.zone(&view.layout).is_some();
+    let only_leader = guest.habits.needs_one_leader(version).then_some(only_leader(&request, has_zone));
+    // A client that has named no topic may be about to ask each broker for its groups. A producer asks again.
+    let hides_alias =
+        has_zone && !request.allow_auto_topic_creation && request.topics.as_ref().is_none_or(Vec::is_empty);
     let near = guest.whereabouts.broker(&view.layout);
     let shown = only_leader.or(near.map(|it| BrokerId(it.id.0)));
     let (mut names, mut unknown_ids, rights) = (BTreeSet::new(), BTreeSet::new(), guest.visitor.rights());
@@ -70,7 +74,8 @@ pub(super) async fn describe(
     });
     let serving = || view.layout.serving().map(|up| (BrokerId(up.id.0), up));
     // It comes last, since kafkajs knows its first connection by the last id that has that address.
-    let alias = only_leader.filter(|&id| serving().all(|it| it.0 != id)).zip(near.or(view.layout.serving().next()));
+    let relay = near.or_else(|| view.layout.serving().min_by_key(|it| !it.can_relay()));
+    let alias = only_leader.filter(|&id| !hides_alias && serving().all(|it| it.0 != id)).zip(relay);
     let brokers = serving().chain(alias).map(|(id, up)| {
         // kafkajs takes a broker in another rack for a new one.
         let rack =
@@ -95,13 +100,13 @@ pub(super) async fn describe(
         .with_topics(names.into_iter().map(describe).chain(unknown).collect()))
 }
 
-/// The id under which the first broker that serves, or one in the client's zone, passes for the leader of all partitions.
+/// The id under which the first broker that can relay, or one in the client's zone, passes for the leader of all partitions.
 ///
 /// It never changes, since kafkajs guards its sequence numbers with a lock for each id. No real broker has 0. But an admin
 /// client, which allows no topic to be created, would list the groups of a broker with two ids twice. So it gets the first
-/// broker's own id, which is an alias only while that broker is away.
-fn only_leader(request: &MetadataRequest) -> BrokerId {
-    BrokerId(if request.allow_auto_topic_creation { 0 } else { 1 })
+/// broker's own id, which is an alias only while that broker is away. That would not do for a client in a zone.
+fn only_leader(request: &MetadataRequest, has_zone: bool) -> BrokerId {
+    BrokerId(if request.allow_auto_topic_creation || has_zone { 0 } else { 1 })
 }
 
 fn describe_topic(

@@ -219,13 +219,45 @@ fn sarama_is_shown_the_true_leaders_and_the_batches_of_any_named_client_fail_one
     });
 }
 
-pub async fn call_as<R: Request>(name: &'static str, world: &World, version: i16, request: R) -> R::Response {
+pub async fn call_as<R: Request>(name: &str, world: &World, version: i16, request: R) -> R::Response {
     let header = RequestHeader::default().with_request_api_key(R::KEY).with_request_api_version(version);
     let mut frame = BytesMut::new();
-    header.with_client_id(Some(name.into())).encode(&mut frame, R::header_version(version)).unwrap();
+    header.with_client_id(Some(name.to_owned().into())).encode(&mut frame, R::header_version(version)).unwrap();
     request.encode(&mut frame, version).unwrap();
     let address = world.leader().await.address(weir_log::SimulatedBrokers::PORT);
     let mut link = world.simulation.host().connect(&address, 1 << 20).await.unwrap();
     link.sender.send(vec![vec![frame.freeze()]]).await.unwrap();
     R::Response::decode(&mut link.receiver.receive().await.unwrap().slice(4..), version).unwrap()
+}
+
+#[test]
+fn the_one_leader_is_a_broker_that_can_relay() {
+    check_seeds(0..1, async |simulation| {
+        let world = World::start(&simulation, 2, |_| {}).await;
+        let other = second_leader(&world).await;
+        let (id, first) = only_leader(&world, &other).await;
+        simulation.block_port(&first, &other, weir_log::SimulatedBrokers::PORT);
+        let (producer, mut connection) = (world.new_producer().await, world.connect_to(&first).await);
+        for _ in 0..4 {
+            assert_ne!(send(&mut connection, ["a"; 2], producer).await, [None; 2]);
+        }
+        let (next_id, next) = only_leader(&world, &other).await;
+        assert!(next_id == id && next.name() != first.name());
+        assert_eq!(send(&mut world.connect_to(&next).await, ["a"; 2], producer).await, [None; 2]);
+    });
+}
+
+#[test]
+fn the_one_leader_is_in_the_clients_zone_though_that_may_create_no_topic() {
+    check_seeds(0..1, async |simulation| {
+        let world = World::start(&simulation, 2, |_| {}).await;
+        let near = world.cluster.query(weir_catalog::log::Survey).await.0.brokers.pop().unwrap();
+        let client = format!("weir_zone={}", near.zone.unwrap());
+        let request = who_leads().with_allow_auto_topic_creation(false);
+        let answer = call_as(&client, &world, 6, request.clone()).await;
+        let leader = answer.brokers.iter().find(|it| it.node_id == answer.topics[0].partitions[0].leader_id).unwrap();
+        assert_eq!(*leader.host, near.address.host);
+        let listed = call_as(&client, &world, 6, request.with_topics(None)).await.brokers;
+        assert_eq!(listed.len(), 5, "an admin client would list a broker's groups twice");
+    });
 }
