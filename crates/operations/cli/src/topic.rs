@@ -25,7 +25,7 @@ pub enum Command {
     },
     /// Bring a deleted topic back, with its records, its settings and its groups' offsets.
     Undelete(Chosen),
-    /// Let go of a deleted topic now, for good.
+    /// Let go of a deleted topic now, for good, and write the log again without its records.
     Purge {
         #[command(flatten)]
         chosen: Chosen,
@@ -53,7 +53,14 @@ impl Command {
             Command::Undelete(chosen) => {
                 let DeletedTopic { name, number, records, .. } = chosen.find()?;
                 let () = chosen.target.client()?.post("/api/topics/undelete", &json!({ "number": number }))?;
-                Ok(say!("`{name}` is back, with up to {records} records.")?)
+                say!("`{name}` is back, with up to {records} records.")?;
+                if chosen.target.client()?.get::<Vec<DeletedTopic>>(LIST_PATH)?.iter().any(|it| it.name == name) {
+                    say!(
+                        "Another topic has had its name. A consumer that has read a later one is beyond those records. To \
+                         have it read them, stop it, set its group's offsets, and start it again."
+                    )?;
+                }
+                Ok(())
             }
             Command::Purge { chosen, delete } => {
                 let DeletedTopic { name, number, records, .. } = chosen.find()?;
@@ -63,7 +70,8 @@ impl Command {
                      it, add --delete"
                 );
                 let () = chosen.target.client()?.post("/api/topics/purge", &json!({ "number": number }))?;
-                Ok(say!("The deleted topic `{name}` is gone for good.")?)
+                say!("The deleted topic `{name}` cannot be brought back any more.")?;
+                tell_of_erasure(&chosen.target)
             }
         }
     }
@@ -98,6 +106,17 @@ fn list(target: &Target, is_json: bool) -> Result<()> {
         say!(
             "{name} (number {number}): deleted at {time}, with {partitions} partitions and up to {records} records. It \
              is kept for {left} more"
+        )?;
+    }
+    tell_of_erasure(target)
+}
+
+fn tell_of_erasure(target: &Target) -> Result<()> {
+    if target.client()?.get::<serde_json::Value>("/api/topics")?["is_erasing"] == true {
+        say!(
+            "A purged topic's records are still in files that other topics share. The brokers are writing the whole log \
+             again to be rid of them, which takes up to 20 minutes longer than copying it. `weir topic deleted` says \
+             this until they are done."
         )?;
     }
     Ok(())

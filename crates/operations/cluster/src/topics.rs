@@ -25,6 +25,8 @@ pub struct Listing {
     topics: Vec<Topic>,
     groups: Vec<Group>,
     has_more_groups: bool,
+    /// Whether the log is being written again, to be rid of a purged topic's records.
+    is_erasing: bool,
 }
 
 impl Listing {
@@ -99,7 +101,7 @@ pub async fn list(site: &Site) -> Result<Listing> {
         };
         Group { id, lag: names.into_iter().map(lag_in).collect() }
     });
-    Ok(Listing { topics: topics.collect(), groups: groups.collect(), has_more_groups })
+    Ok(Listing { topics: topics.collect(), groups: groups.collect(), has_more_groups, is_erasing: layout.is_erasing })
 }
 
 /// The deleted topics that can be brought back, in the order of their deletion.

@@ -70,6 +70,11 @@ impl Extents {
         ExtentId(OBJECT_MARK | self.last_object << RANDOM_BITS | random & RANDOM_PART)
     }
 
+    /// The newest extent that is no object. The bucket may have taken it over since.
+    pub(crate) fn last_allocated(&self) -> ExtentId {
+        self.last_extent
+    }
+
     /// How far the counter in objects' ids has got.
     pub(crate) fn objects_named(&self) -> u64 {
         self.last_object

@@ -13,6 +13,7 @@ mod coverage;
 mod deleted_topics;
 mod dictionaries;
 mod duplicates;
+mod erasure;
 mod gaps;
 mod groups;
 mod holds;
@@ -118,6 +119,8 @@ pub struct Log {
     /// It is new in cluster version 3.
     #[serde(default)]
     trash: trash::Trash,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    erasure: Option<erasure::Erasure>,
     groups: groups::Groups,
     /// The topics that an upgrade adds to the job. They are kept whole until the new program has a checkpoint.
     promised_topics: BTreeSet<String>,
@@ -240,6 +243,7 @@ pub(crate) fn handle_event(catalog: &mut Catalog, event: Event, context: &Contex
             let held = catalog.held_offsets();
             catalog.log.empty_trash(&mut catalog.extents);
             catalog.log.age_topics(&mut catalog.extents, &held, catalog.plan.version);
+            catalog.log.advance_erasure(context.index);
             catalog.log.apply_retention(&mut catalog.extents, context.index, &held, catalog.plan.version);
         }
         Event::SessionStarted(id)

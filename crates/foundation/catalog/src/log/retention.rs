@@ -88,8 +88,8 @@ pub(crate) struct LastWrite {
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub(super) struct Mark {
-    command_index: u64,
-    clock_ms: u64,
+    pub command_index: u64,
+    pub clock_ms: u64,
     bytes_written: u64,
     ends: Vec<i64>,
     is_spare: bool,
@@ -173,9 +173,14 @@ impl History {
         self.reached.bytes_written == self.bytes_written && self.releasing.is_none()
     }
 
+    /// Has the next ticks let go of the extents that were last written up to that command.
+    pub fn release_up_to(&mut self, command_index: u64) {
+        self.releasing = Some((command_index.max(self.releasing.unwrap_or_default().0), ExtentId::default()));
+    }
+
     /// Has the next ticks look at all of the log's extents.
     fn review_extents(&mut self) {
-        self.releasing = Some((self.releasing.unwrap_or_default().0, ExtentId::default()));
+        self.release_up_to(0);
     }
 
     /// If they are too many, the two that are smallest together become one.
@@ -251,7 +256,7 @@ impl Log {
         {
             reached("log-trims");
             self.trim_to(extents, &mark);
-            self.history.releasing = Some((mark.command_index, ExtentId::default()));
+            self.history.release_up_to(mark.command_index);
         }
         // Their extents wait for another topic's copy, which may take long. The records need not.
         if let Some(mark) = self.due_marks(held).next_back().filter(|_| version >= ClusterVersion::SECOND).cloned() {
@@ -316,7 +321,13 @@ impl Log {
         self.history.marks.push_back(self.mark(command_index, is_spare));
     }
 
-    fn mark(&self, command_index: u64, is_spare: bool) -> Mark {
+    /// The first mark after the command with the index `earlier`, or else a new one.
+    pub(super) fn mark_after(&self, earlier: u64, command_index: u64) -> Mark {
+        let next = self.history.marks.iter().find(|mark| mark.command_index > earlier);
+        next.cloned().unwrap_or_else(|| self.mark(command_index, false))
+    }
+
+    pub(super) fn mark(&self, command_index: u64, is_spare: bool) -> Mark {
         // A reader in a gap has missed nothing, so no cut passes a gap before a record follows it.
         let ends = self.partitions.iter().map(Partition::end_of_records).collect();
         Mark { command_index, clock_ms: self.clock_ms, bytes_written: self.history.bytes_written, ends, is_spare }

@@ -4,7 +4,7 @@
 //! must outlast it are first copied to *segments*, each in an extent of its own. Compaction is the same copy, but leaves
 //! out the records that later ones have replaced. The partition's leader does both, as [`DueRewrites`] tells it.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use serde::{Deserialize, Serialize};
 use weir_runtime::faults::{planted, reached};
@@ -57,6 +57,11 @@ pub(super) struct Segments {
 impl Segments {
     pub fn references(&self) -> impl Iterator<Item = ExtentId> {
         self.entries.iter().map(|entry| entry.span.extent).chain(self.unmoved.keys().copied())
+    }
+
+    /// Whether they have all their records, and so need no other extent.
+    pub fn is_complete(&self) -> bool {
+        self.incomplete.is_empty()
     }
 
     pub fn sifted_end(&self) -> i64 {
@@ -162,7 +167,18 @@ impl Query for DueRewrites {
             let due = compacting(limit).or_else(copying).or_else(|| partition.due_retry(id, log));
             due.or_else(|| compacting(i64::MAX).map(within_room))
         });
-        due.collect()
+        let mut due = Vec::from_iter(due);
+        if let Some(stage) = log.stage_of_erasure(&catalog.extents) {
+            let busy = BTreeSet::from_iter(due.iter().map(|work| work.partition));
+            due.extend(log.partition_names().filter_map(|(id, ..)| {
+                let partition = Some(&log.partitions[id.0 as usize])
+                    .filter(|it| it.leader == Some(self.0) && !busy.contains(&id))?;
+                let end = Some(stage.end_of(id)).filter(|&end| end > partition.bounds.origin);
+                end.and_then(|end| partition.due_copy(&catalog.extents, id, end))
+                    .or_else(|| partition.due_retry(id, log))
+            }));
+        }
+        due
     }
 }
 

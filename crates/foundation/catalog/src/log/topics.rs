@@ -217,7 +217,7 @@ impl Command for DeleteTopic {
         };
         forgotten.iter().for_each(|id| log.partitions[id.0 as usize].sequences.clear(extents));
         // Without its streams, it would take its producers' retries for new records.
-        forgotten.first().into_iter().for_each(|&first| _ = log.purge(extents, first));
+        forgotten.first().into_iter().for_each(|&first| log.purge(extents, first));
         log.groups.forget(&name, |partition| ids.binary_search(&partition).is_ok(), plan.version);
         log.refusals.retain(|(topic, _), _| *topic != name);
         log.duplicates.remove(&name);

@@ -109,12 +109,11 @@ impl Log {
         }
     }
 
-    /// Says whether a topic in the trash began with the partition `first`.
-    pub(super) fn purge(&mut self, extents: &mut Extents, first: PartitionId) -> bool {
-        let Some(Trashed { topic, flushes, .. }) = self.trash.topics.remove(&first) else { return false };
+    /// Lets go of the topic in the trash that began with the partition `first`, if there is one.
+    pub(super) fn purge(&mut self, extents: &mut Extents, first: PartitionId) {
+        let Some(Trashed { topic, flushes, .. }) = self.trash.topics.remove(&first) else { return };
         topic.ids().for_each(|id| self.partitions[id.0 as usize].clear(extents));
         flushes.into_iter().for_each(|extent| extents.release(extent));
-        true
     }
 }
 
@@ -178,14 +177,26 @@ impl Command for UndeleteTopic {
 }
 
 /// Lets go of the deleted topic with this first partition, for good.
+///
+/// From cluster version 4 its bytes are then [erased](super::Layout::is_erasing), which means writing the whole log again.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub struct PurgeTopic(pub PartitionId);
 
 impl Command for PurgeTopic {
     type Reply = Result<(), TrashRefusal>;
 
-    fn apply(self, Catalog { log, extents, .. }: &mut Catalog, _: &Context) -> Self::Reply {
-        log.purge(extents, self.0).then_some(()).ok_or(TrashRefusal::Unknown)
+    fn apply(self, catalog: &mut Catalog, context: &Context) -> Self::Reply {
+        let Trashed { topic, .. } = catalog.log.trash.topics.get(&self.0).ok_or(TrashRefusal::Unknown)?;
+        let was_written = topic.ids().any(|id| {
+            let bounds = catalog.log.partitions[id.0 as usize].bounds;
+            catalog.records_within(id, bounds.origin..bounds.end) > 0
+        });
+        let Catalog { log, extents, plan, .. } = catalog;
+        log.purge(extents, self.0);
+        if was_written && plan.version >= ClusterVersion::FOURTH {
+            log.begin_erasure(extents, context.index);
+        }
+        Ok(())
     }
 }
 

@@ -41,7 +41,8 @@ async fn keep_rewriting(broker: &Broker) {
         let due = broker.meta.query(DueRecodings(leader)).await;
         has_more = !due.is_empty();
         recoding::recode(broker, due).await;
-        if broker.view.borrow().layout.topics.values().any(|topic| !topic.config.0.is_empty()) {
+        let is_erasing = broker.view.borrow().layout.is_erasing;
+        if is_erasing || broker.view.borrow().layout.topics.values().any(|topic| !topic.config.0.is_empty()) {
             has_more |= rewrite_some(broker, broker.meta.query(DueRewrites(leader)).await, &mut slow).await;
         }
     }

@@ -8,7 +8,9 @@ use kafka_protocol::messages::ProduceRequest;
 use weir_catalog::job::{Epoch, Generation};
 use weir_catalog::ledger::TransactionId;
 use weir_catalog::log::{CanOutput, CommitOutput, FenceOutput, OutputChunk, PrepareOutput};
-use weir_catalog::log::{FindRecords, LogSize, MeasureLog, PartitionId, StagedPiece, Want};
+use weir_catalog::log::{
+    DeleteTopic, FindRecords, LogSize, MeasureLog, PartitionId, PurgeTopic, StagedPiece, Survey, Want,
+};
 use weir_catalog::{Tokenizer, extents::Census, references::Miscounted};
 use weir_kafka::{BatchBuilder, Compression, ErrorCode, Position, Producer, Sequence};
 use weir_log::{LogLimits, LogPolicy, Retention, Settings};
@@ -410,4 +412,44 @@ fn a_long_compaction_holds_up_no_recoding_and_loses_nothing_that_is_copied_meanw
     };
     check_seeds(0..1, story);
     PlantedBug::new("log-compacts-without-a-break", "recoding waits").assert_caught(0..1, story);
+}
+
+async fn erasing(simulation: Simulation) {
+    let (world, mut sent) = (start(&simulation, 3_600_000, simulation.pick(&[2_000, 1 << 20])).await, Vec::new());
+    world.client.create_topic("secret", 2).await.unwrap();
+    // No coding can shrink it, so it lies on the disks as it is.
+    let secret = Vec::from_iter((0..256).flat_map(|number| Tokenizer::new(2).integer(number).0.to_le_bytes()));
+    let is_on_disks = || {
+        let mut disks = world.cluster.machines.iter().map(|machine| machine.process("store").disk());
+        let has_it = |bytes: Vec<u8>| bytes.windows(32).any(|it| it == &secret[500..532]);
+        disks.any(|disk| disk.files().into_iter().any(|(name, _)| disk.contents(&name).is_some_and(has_it)))
+    };
+    let producer = Producer::new(&world.client, Default::default(), &["secret"], |_| {}).await.unwrap();
+    for key in 0..6 {
+        producer.send(producer.topic("secret").unwrap(), 0, Some(&[key]), Some(&secret), 0).await;
+        producer.flush().await.unwrap();
+        send(&world, 3, &mut sent, reading).await;
+    }
+    settle(&world).await;
+    assert!(is_on_disks());
+
+    let (meta, first) = (&world.cluster.meta, PartitionId(1));
+    meta.execute(DeleteTopic { first }).await.unwrap();
+    meta.execute(PurgeTopic(first)).await.unwrap();
+    for round in 0.. {
+        assert!(round < 100, "the erasure does not end");
+        send(&world, 4, &mut sent, reading).await;
+        if !world.cluster.query(Survey).await.0.is_erasing {
+            break;
+        }
+    }
+    pass(&world, 60).await;
+    assert_eq!(read(&world, &sent).await, Vec::from_iter(0..sent.len()));
+    assert!(!is_on_disks(), "the purged topic's records are still there");
+}
+
+#[test]
+fn a_purged_topic_leaves_the_disks_and_takes_no_other_record_along() {
+    check_seeds(0..6, erasing);
+    PlantedBug::new("log-erases-before-copying", "the records cannot be read").assert_caught(0..4, erasing);
 }
