@@ -48,6 +48,7 @@ mod simulated;
 mod staging;
 mod stall;
 mod stamps;
+mod strays;
 mod stretch;
 mod surplus;
 mod tail;

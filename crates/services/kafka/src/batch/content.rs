@@ -51,6 +51,18 @@ impl BatchReader {
             Ok(())
         })
     }
+
+    /// The same for the records that have no key, with each one's offset and a fingerprint that leaves out its timestamp.
+    pub fn step_keyless(&mut self, mut visit: impl FnMut(i64, u64)) -> Result<Progress, BatchError> {
+        let mut digest = Digest::new(CrcAlgorithm::Crc64Nvme);
+        self.step_with_extras(|record, extras| {
+            if record.key.is_none() {
+                add_fields(&mut digest, &record, &extras);
+                visit(record.offset, digest.finalize_reset());
+            }
+            Ok(())
+        })
+    }
 }
 
 fn add_fields(digest: &mut Digest, record: &Record<'_>, extras: &Extras<'_>) {

@@ -8,6 +8,7 @@ mod epochs;
 mod fetch;
 mod groups;
 mod holds;
+mod keyless;
 mod late_batches;
 mod line;
 mod list_offsets;

@@ -68,6 +68,16 @@ pub(super) async fn begin<'a>(
     carryover::mark(broker, guest, valid.batches.iter_mut().zip(valid_streams)).await;
     let mut settled = guest.habits.fails_requests_whole(call.version).then(|| Settled::take(broker, guest));
     let mut foreseen = None;
+    if let Some(known) = &mut settled
+        && Box::pin(known.may_have_strayed(broker, guest, &valid.batches)).await
+    {
+        reached("log-holds-back-strays");
+        // Nothing is stored, so all that is known still holds.
+        guest.settled.set(settled.take().unwrap_or_default());
+        let fates = vec![Fate::Withheld; valid.batches.len()];
+        whole_requests::mark_withheld(&mut streams, &checks, &fates);
+        (valid, foreseen) = (ValidBatches::default(), Some(fates));
+    }
     if let Some(settled) = &mut settled
         && streams.iter().flatten().count() > 1
         && let Err(fates) = Box::pin(settled.try_out(broker, guest, &request, &valid.batches, &checks)).await
@@ -119,7 +129,10 @@ pub(super) async fn begin<'a>(
         let mut response =
             response(broker, request, checks, fates, hints).with_throttle_time_ms(slowing.as_millis() as i32);
         let mut answers = response.responses.iter().flat_map(|topic| &topic.partition_responses);
-        if let Some(settled) = settled.filter(|_| answers.all(|it| it.error_code == 0)) {
+        if let Some(mut settled) = settled.filter(|_| answers.all(|it| it.error_code == 0)) {
+            if host.now() - asked_at >= whole_requests::SLOW_ANSWER {
+                settled.doubt_answer();
+            }
             guest.settled.set(settled);
         }
         // Only the broker to which a client talks knows what it may be in doubt about.
@@ -465,7 +478,8 @@ fn offset_of(fate: Option<Fate>, breach: Option<Failure>) -> Result<i64, Failure
             return Err(Failure::new(ErrorCode::NotEnoughReplicas, message));
         }
         Some(Fate::Withheld) => {
-            let message = "another batch of the request has failed; nothing of this one was stored. Send it again";
+            let message = "another batch of the request has failed, or this one may repeat records in another \
+                           partition; nothing of it was stored. Send it again";
             return Err(Failure::new(ErrorCode::NotEnoughReplicas, message));
         }
         // The batch may yet be committed, so this must be neither a success nor a final failure.

@@ -1,18 +1,21 @@
 //! Serves the producers for which a request [fails as a whole](crate::habits::Habits::fails_requests_whole).
 
-use std::{collections::BTreeSet, rc::Rc};
+use std::{collections::BTreeSet, rc::Rc, time::Duration};
 
 use kafka_protocol::messages::produce_response::{PartitionProduceResponse, TopicProduceResponse};
 use kafka_protocol::messages::{ProduceRequest, ProduceResponse};
 use weir_catalog::log::PartitionId;
 use weir_kafka::ErrorCode;
 
+use super::keyless::LastBatches;
 use super::produce::{Check, judge_repeats};
 use crate::sequencer::{self, Fate, Offer};
 use crate::{broker::Broker, door::Guest, doubt::Sent, staging::ValidBatch};
 
 /// A connection that has written to more partitions starts afresh.
 const MOST_SETTLED: usize = 4096;
+/// No client should be set to give up sooner. kafkajs keeps its connection when it does.
+pub(super) const SLOW_ANSWER: Duration = Duration::from_secs(1);
 
 /// The partitions in which none of a connection's failed requests can have stored a batch, since a later one has succeeded.
 #[derive(Default)]
@@ -20,6 +23,7 @@ pub(crate) struct Settled {
     /// With another layout, the client may have been to another broker.
     layout_version: u64,
     partitions: BTreeSet<PartitionId>,
+    last_batches: LastBatches,
 }
 
 impl Settled {
@@ -27,7 +31,22 @@ impl Settled {
     pub fn take(broker: &Broker, guest: &Guest) -> Settled {
         let (settled, layout_version) = (guest.settled.take(), broker.view.borrow().layout.version);
         let holds = settled.layout_version == layout_version && settled.partitions.len() <= MOST_SETTLED;
-        if holds { settled } else { Settled { layout_version, partitions: BTreeSet::new() } }
+        if holds { settled } else { Settled { layout_version, ..Settled::default() } }
+    }
+
+    /// Whether `batches` may be a retry that has [strayed](crate::strays), so that none is to be stored yet.
+    pub(super) async fn may_have_strayed(
+        &mut self,
+        broker: &Rc<Broker>,
+        guest: &Guest,
+        batches: &[ValidBatch],
+    ) -> bool {
+        self.last_batches.may_be_repeated(broker, guest, batches).await
+    }
+
+    /// Says that the answer has taken so long that the client may have stopped waiting for it.
+    pub(super) fn doubt_answer(&mut self) {
+        self.last_batches = LastBatches::default();
     }
 
     /// Fails if any batch of `request` would, so that none need be stored. It then gives the fates of `batches`.

@@ -261,3 +261,48 @@ fn the_one_leader_is_in_the_clients_zone_though_that_may_create_no_topic() {
         assert_eq!(listed.len(), 5, "an admin client would list a broker's groups twice");
     });
 }
+
+/// A producer that deals its records out to three partitions in turn, anew for each try, as kafkajs does.
+struct Dealer {
+    producer: Sequence,
+    numbers: [i32; 3],
+    turn: usize,
+}
+
+impl Dealer {
+    /// Tries until it succeeds, and gives the partition and how often it has tried.
+    async fn send(&mut self, connection: &mut Connection, value: &str, named: Option<usize>) -> (usize, i64) {
+        for tries in 1..10 {
+            self.turn += 1;
+            let number = named.unwrap_or(self.turn % 3);
+            let mut request = produce(batch(value, self.turn as i64, Some(self.producer.after(self.numbers[number]))));
+            request.topic_data[0].partition_data[0].index = number as i32;
+            if connection.call_in(7, &request).await.unwrap().responses[0].partition_responses[0].error_code == 0 {
+                self.numbers[number] += 1;
+                return (number, tries);
+            }
+        }
+        panic!("the record is never taken");
+    }
+}
+
+#[test]
+fn a_retry_in_another_partition_is_stored_once_and_an_equal_record_twice() {
+    for (is_retry, named, stored, tries) in [(true, None, 1, 3), (false, None, 2, 3), (false, Some(0), 2, 3)] {
+        check_seeds(0..2, async move |simulation| {
+            let world = World::start(&simulation, 3, |_| {}).await;
+            crate::rules::declare(&world, &[]).await;
+            let mut dealer = Dealer { producer: world.new_producer().await, numbers: [0; 3], turn: 0 };
+            let (first, _) = dealer.send(&mut world.connect().await, "order", None).await;
+            // The answer was lost, so it takes its number back.
+            dealer.numbers[first] -= i32::from(is_retry);
+            let mut connection = world.connect().await;
+            assert_eq!(dealer.send(&mut connection, "order", named).await.1, tries);
+            for _ in 0..4 {
+                assert_eq!(dealer.send(&mut connection, "other", None).await.1, 1);
+            }
+            let ends = world.client.list_offsets(&world.partitions, weir_kafka::Position::Latest).await.unwrap();
+            assert_eq!(ends.iter().sum::<i64>(), stored + 4);
+        });
+    }
+}
