@@ -49,3 +49,4 @@ A record without a key was then stored once, though its answer was lost. But a c
 And all records without a key go to one partition. So it was not built.
 
 No broker can recognise the retry either. It has the next partition, that partition's next number, a new timestamp and a new connection. So has an equal record that the application sends after a reset, if the first answer had arrived.
+[That was wrong](kafkajs-doubled-a-record-without-a-key.md): several requests can tell them apart.
