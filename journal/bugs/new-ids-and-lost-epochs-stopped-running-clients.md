@@ -22,7 +22,7 @@ Below version 3, franz-go gets no id. Other clients keep theirs, since one of th
 
 **Epochs.** A name that 0.3.0 made again keeps its epochs, by 0.3.0's own formula while the cluster can go back to that. They are left out at version 3, which a cluster reaches only with a release that has none, and can go back to. `OffsetForLeaderEpoch` is listed only while such a name exists, because franz-go reports an error if it cannot check its position. It also gives back one of the guards that were deleted: a position in the topic before is sent to offset 0.
 
-**aiokafka.** In a name that has had another topic, a stream may begin at any number, once its client has sent that one batch five times and no other. A first thought was to rely on the five tries alone. But they are counted for the stream, so the fifth could be the second of two batches in flight, and the first would be lost.
+**aiokafka.** In a name that has had another topic, its stream may begin at any number, once it has sent that one batch five times and no other. A first thought was to rely on the five tries alone. But they are counted for the stream, so the fifth could be the second of two batches in flight, and the first would be lost. The second version allowed it to every client, and failed the test that guards librdkafka, which reports a missing batch as delivered. So it is only for a client that has aiokafka's name, or no known name and its greeting.
 
 **Cost.** franz-go may show another id than other tools do. Each broker keeps a second map of ids.
 

@@ -8,8 +8,8 @@
 //!   that matches by chance.
 //!
 //! A record that failed while there was no topic has used up a number too, and aiokafka never begins a new epoch. So a stream
-//! may also begin at any number, if its client has insisted on that one batch and has shown no other. It has then given up
-//! all before it.
+//! of that client may also begin at any number, if it has insisted on that one batch and has shown no other. It has then
+//! given up all before it.
 
 use std::rc::Rc;
 
@@ -31,20 +31,20 @@ pub(super) async fn mark(
     };
     for (batch, is_alone) in batches.filter_map(|(batch, sent)| Some((batch, insistence(sent.as_ref()?)?))) {
         if broker.meta.version() >= ClusterVersion::SECOND {
-            let looking = Box::pin(follows_on(broker, guest, batch, is_alone));
+            let looking = Box::pin(follows_on(broker, guest, batch, is_alone && guest.habits.skips_failed_batches()));
             batch.carries_on = broker.patiently(looking).await.unwrap_or(false);
         }
     }
 }
 
-async fn follows_on(broker: &Broker, guest: &Guest, batch: &ValidBatch, is_alone: bool) -> bool {
+async fn follows_on(broker: &Broker, guest: &Guest, batch: &ValidBatch, may_begin: bool) -> bool {
     reached("log-looks-in-deleted-topics");
     let _slot = guest.allowance.history_read().await;
     let offer = Offer { records: batch.records, claim: batch.claim, ..Offer::default() };
     let former = broker.meta.query(FormerPartitions(batch.partition)).await;
     let offers = Vec::from_iter(former.into_iter().map(|partition| (partition, offer)));
     // With the number 0, a batch of the first epoch passes only if the stream has none here.
-    if let Some(claim) = batch.claim.filter(|claim| is_alone && claim.epoch == 0 && !offers.is_empty()) {
+    if let Some(claim) = batch.claim.filter(|claim| may_begin && claim.epoch == 0 && !offers.is_empty()) {
         let beginning = Offer { claim: Some(Claim { first: 0, ..claim }), ..offer };
         if let [Fate::Appended(_)] = sequencer::foresee(broker, &[(batch.partition, beginning)]).await[..] {
             return true;

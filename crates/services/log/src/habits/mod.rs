@@ -146,6 +146,11 @@ impl Habits {
         }
     }
 
+    /// aiokafka sends a partition one batch at a time, and goes on with the next number if that fails. It greets in version 0.
+    pub fn skips_failed_batches(&self) -> bool {
+        self.software.get().map_or(self.greeting.get() == Some(0), |software| software == Software::Aiokafka)
+    }
+
     /// kafka-go 0.4 goes back to offset 1 if an answer ends with a batch that has no records.
     pub fn rewinds_on_empty_batch(&self, fetch_version: i16) -> bool {
         self.greeting.get() == Some(0) && fetch_version == 10

@@ -2,8 +2,8 @@
 
 use bytes::BytesMut;
 use kafka_protocol::messages::metadata_request::MetadataRequestTopic;
-use kafka_protocol::messages::{ApiVersionsRequest, MetadataRequest, ProduceRequest, RequestHeader};
-use kafka_protocol::protocol::{Decodable, Encodable, Request};
+use kafka_protocol::messages::{ApiVersionsRequest, MetadataRequest, ProduceRequest, RequestHeader, ResponseHeader};
+use kafka_protocol::protocol::{Decodable, Encodable, HeaderVersion, Request};
 use weir_kafka::ErrorCode::{MessageTooLarge, NotEnoughReplicas, NotLeaderOrFollower, RequestTimedOut};
 use weir_kafka::{Batch, Connection, ErrorCode, Sequence};
 use weir_simulator::{Machine, check_seeds};
@@ -227,7 +227,9 @@ pub async fn call_as<R: Request>(name: &str, world: &World, version: i16, reques
     let address = world.leader().await.address(weir_log::SimulatedBrokers::PORT);
     let mut link = world.simulation.host().connect(&address, 1 << 20).await.unwrap();
     link.sender.send(vec![vec![frame.freeze()]]).await.unwrap();
-    R::Response::decode(&mut link.receiver.receive().await.unwrap().slice(4..), version).unwrap()
+    let mut answer = link.receiver.receive().await.unwrap();
+    ResponseHeader::decode(&mut answer, R::Response::header_version(version)).unwrap();
+    R::Response::decode(&mut answer, version).unwrap()
 }
 
 #[test]
@@ -238,7 +240,7 @@ fn the_one_leader_is_a_broker_that_can_relay() {
         let (id, first) = only_leader(&world, &other).await;
         simulation.block_port(&first, &other, weir_log::SimulatedBrokers::PORT);
         let (producer, mut connection) = (world.new_producer().await, world.connect_to(&first).await);
-        for _ in 0..4 {
+        for _ in 0..12 {
             assert_ne!(send(&mut connection, ["a"; 2], producer).await, [None; 2]);
         }
         let (next_id, next) = only_leader(&world, &other).await;

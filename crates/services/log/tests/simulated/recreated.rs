@@ -237,6 +237,7 @@ fn a_producer_that_has_given_a_batch_up_begins_behind_it_in_the_new_topic() {
         write(&mut tool(&world).await, request("old", 0)).await.unwrap();
         make_again_with(&world, 0).await;
         let mut connection = tool(&world).await;
+        connection.call_in(0, &kafka_protocol::messages::ApiVersionsRequest::default()).await.unwrap();
         for _ in 0..5 {
             assert_eq!(write(&mut connection, request("new", 2)).await, Err(ErrorCode::NotEnoughReplicas));
         }
