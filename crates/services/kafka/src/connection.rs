@@ -63,7 +63,7 @@ versions! {
     ListOffsetsRequest => 6,
     MetadataRequest => 10,
     OffsetCommitRequest => 7,
-    OffsetFetchRequest => 5,
+    OffsetFetchRequest => 7,
     ProduceRequest => 8,
     SaslAuthenticateRequest => 1,
     SaslHandshakeRequest => 1,

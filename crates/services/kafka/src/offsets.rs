@@ -168,7 +168,9 @@ impl Client {
 pub(crate) fn offsets_request(group: &str, partitions: &[TopicPartition]) -> OffsetFetchRequest {
     let topics = by_topic(partitions.iter().map(|partition| (partition, partition.partition)))
         .map(|(name, numbers)| OffsetFetchRequestTopic::default().with_name(name).with_partition_indexes(numbers));
-    OffsetFetchRequest::default().with_group_id(group_id(group)).with_topics(Some(topics.collect()))
+    // Otherwise Kafka 4 answers as of a high watermark that a crash may have set back, and leaves out the latest commits.
+    let request = OffsetFetchRequest::default().with_require_stable(true);
+    request.with_group_id(group_id(group)).with_topics(Some(topics.collect()))
 }
 
 pub(crate) fn read_offsets(

@@ -315,7 +315,9 @@ impl Group {
                 OffsetCommitResponse::default().with_topics(vec![topic]).encode(answer, version)
             }
             _ => {
-                let group = OffsetFetchRequest::decode(&mut request, version).unwrap().group_id;
+                let asked = OffsetFetchRequest::decode(&mut request, version).unwrap();
+                assert!(asked.require_stable, "after a crash, Kafka would answer with older offsets");
+                let group = asked.group_id;
                 let offset = self.offsets.borrow().get(group.as_str()).copied().unwrap_or(-1);
                 let found = OffsetFetchResponsePartition::default().with_committed_offset(offset);
                 let topic = OffsetFetchResponseTopic::default().with_name(name).with_partitions(vec![found]);
