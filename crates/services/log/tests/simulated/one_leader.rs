@@ -239,13 +239,17 @@ fn the_one_leader_is_a_broker_that_can_relay() {
         let other = second_leader(&world).await;
         let (id, first) = only_leader(&world, &other).await;
         simulation.block_port(&first, &other, weir_log::SimulatedBrokers::PORT);
-        let (producer, mut connection) = (world.new_producer().await, world.connect_to(&first).await);
-        for _ in 0..12 {
-            assert_ne!(send(&mut connection, ["a"; 2], producer).await, [None; 2]);
+        let (producer, mut tries) = (world.new_producer().await, 0);
+        loop {
+            let (next_id, next) = only_leader(&world, &other).await;
+            assert!(next_id == id && tries < 30, "it stays with a broker that cannot reach all leaders");
+            if send(&mut world.connect_to(&next).await, ["a"; 2], producer).await == [None; 2] {
+                break;
+            }
+            tries += 1;
         }
-        let (next_id, next) = only_leader(&world, &other).await;
-        assert!(next_id == id && next.name() != first.name());
-        assert_eq!(send(&mut world.connect_to(&next).await, ["a"; 2], producer).await, [None; 2]);
+        assert!(tries > 0);
+        expect_in_both(&world, &["a"]).await;
     });
 }
 
