@@ -23,7 +23,7 @@ impl Contents {
     /// Every statement gets the ledger's tables here, each time that it runs, whether a backend answers it or the node.
     pub fn resolve(&self, name: &str) -> Result<Option<Resolved<'_>>> {
         if let Some(ViewRelation { stored, shown, problem, changed_in, .. }) = self.view(name) {
-            let problem = self.problem.clone().or(problem);
+            let problem = self.problem.clone().or(problem.map(|it| self.as_shown_to_user(name, it)));
             return Ok(Some(Resolved { relation: Cow::Owned(stored), shown: Some(shown), problem, changed_in }));
         }
         let changed_in = self.views.as_ref().and_then(|it| it.emptied_in);

@@ -8,7 +8,10 @@ use weir_catalog::ledger::OWN_TABLES;
 use weir_security::{Right, Rights};
 
 use super::{Contents, Errand, StoredViews, View, table};
-use crate::error::{Result, SqlState};
+use crate::error::{Result, SqlError, SqlState};
+
+/// The code of a view that is still catching up. No expression fails with it, so its text quotes no data.
+const ONLY_WAITS: SqlState = SqlState::new("55000");
 
 /// The name that a right must cover for the relation that is `stored` under this one, if it needs any.
 /// The ledger's own tables need none: every reader follows a table by them, and they hold nobody's data.
@@ -47,6 +50,19 @@ impl View {
 }
 
 impl Contents {
+    /// Why the view `name` has no answer, as the user may hear it.
+    ///
+    /// A failure quotes a row of whichever step has failed, and that may come from any topic or view before this one.
+    pub(super) fn as_shown_to_user(&self, name: &str, problem: SqlError) -> SqlError {
+        if self.rights.allow(Right::Read) || problem.state == ONLY_WAITS {
+            return problem;
+        }
+        problem.state.error(format!(
+            "\"{name}\" has no answer, since its query fails for some row. Only a user who has the right `read` without \
+             a limit is shown that row"
+        ))
+    }
+
     /// The names of the tables that the user may not read.
     pub fn forbidden(&self) -> HashSet<String> {
         if self.rights.allow(Right::Read) {

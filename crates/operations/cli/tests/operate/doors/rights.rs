@@ -18,7 +18,7 @@ use crate::operate::http::{request, send};
 const PASSWORD: &str = "a-password-for-all";
 
 impl Secured {
-    fn add_user(&self, name: &str, rights: &str) {
+    pub(super) fn add_user(&self, name: &str, rights: &str) {
         fs::write(self.0.dir().join("password"), PASSWORD).unwrap();
         succeed(self.0.dir(), &format!("user add {name} --rights {rights} --password-file password --replace"));
     }
@@ -33,7 +33,7 @@ impl Secured {
         run(self, command.split(' '))
     }
 
-    fn url(&self, user: &str) -> String {
+    pub(super) fn url(&self, user: &str) -> String {
         let (node, authority) = (&self.0.ledger()[0], self.authority_file());
         format!("postgresql://{user}:{PASSWORD}@{node}/weir?sslmode=verify-full&sslrootcert={}", authority.display())
     }
@@ -184,4 +184,32 @@ fn a_right_names_an_added_jobs_table_with_its_schema() {
     }
     let outcome = cluster.psql("clerk", "SET search_path = theft; SELECT * FROM bills WHERE id = 1");
     assert!(outcome.as_ref().is_err_and(|it| it.contains("42501")), "{outcome:?}");
+}
+
+#[test]
+fn a_failing_view_shows_a_limited_reader_no_value() {
+    let cluster = Secured::start(1);
+    let job = "CREATE SOURCE pay (person text, dept text, days text) WITH (topic = 'pay');
+        CREATE MATERIALIZED VIEW salaries AS SELECT person, dept, days::int8 AS days FROM pay;
+        CREATE MATERIALIZED VIEW headcount AS SELECT dept, count(*) FROM salaries GROUP BY dept;";
+    fs::write(cluster.0.dir().join("staff.sql"), job).unwrap();
+    fs::write(cluster.0.dir().join("pay.json"), r#"1|{"person": "secret name", "dept": "a", "days": "secret text"}"#)
+        .unwrap();
+    succeed(cluster.0.dir(), "job add staff --job staff.sql --dir .");
+    cluster.add_user("all", "read,produce");
+    cluster.add_user("analyst", "read:staff.headcount");
+    cluster
+        .kcat(
+            "all",
+            &format!("-P -X enable.idempotence=true -t pay -K | -l {}", cluster.0.dir().join("pay.json").display()),
+        )
+        .unwrap();
+    let fails = || cluster.psql("all", "TABLE staff.headcount").is_err_and(|it| it.contains("secret name"));
+    crate::operate::incarnations::until("the view's failure", fails);
+    for sql in
+        ["TABLE staff.headcount", "TABLE staff.headcount_changes", "SELECT * FROM staff.headcount WHERE dept = 'a'"]
+    {
+        let error = cluster.psql("analyst", sql).unwrap_err();
+        assert!(error.contains("22P02") && error.contains("has no answer") && !error.contains("secret"), "{error}");
+    }
 }
