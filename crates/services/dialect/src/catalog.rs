@@ -11,10 +11,10 @@ use crate::types::Type;
 
 /// It knows the session, and so its `search_path`.
 pub trait Catalog: Send + Sync {
-    /// What a query reads by this name. An error if there is no such thing. `name()` is a function that gives fixed rows.
+    /// What a query reads by this name, with the schema that has it. An error if there is no such thing. `name()` is a function that gives fixed rows.
     ///
     /// The name is not cut to the length that PostgreSQL allows, since that of a topic may be longer.
-    fn relation(&self, schema: Option<&str>, name: &str) -> Result<Found>;
+    fn relation(&self, schema: Option<&str>, name: &str) -> Result<(String, Found)>;
 
     /// The function of `pg_catalog` for arguments of these types. `None` stands for a type that is still open.
     fn function(self: Arc<Self>, name: &str, arguments: &[Option<Type>]) -> Option<CatalogFunction>;

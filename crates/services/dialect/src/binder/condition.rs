@@ -53,7 +53,7 @@ impl Binder<'_> {
         let aggregates = self.level.aggregates.iter().map(|call| (&call.output, &call.arguments));
         let calls = aggregates.chain(self.level.windows.iter().map(|call| (&call.output, &call.arguments)));
         let own = self.scopes.last().into_iter().flat_map(|scope| {
-            scope.columns.iter().chain(scope.tables.iter().flat_map(|(_, columns)| columns)).map(|(_, column)| column)
+            scope.columns.iter().chain(scope.tables.iter().flat_map(|table| &table.columns)).map(|(_, column)| column)
         });
         let read = self.columns_read([&value.expr]);
         let is_read = |column: &Typed| column.expr.try_as_col().is_some_and(|column| read.contains(column));

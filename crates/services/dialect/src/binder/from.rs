@@ -12,7 +12,7 @@ use sqlparser::ast::{self, JoinConstraint, JoinOperator, ObjectName, TableAlias,
 
 use super::condition::test;
 use super::lateral::{FunctionItem, is_lateral, named};
-use super::names::{Scope, find, identifier, name_in};
+use super::names::{Scope, Table, find, identifier, name_in};
 use super::plan::{columns_of, join};
 use super::{Binder, Relation, refuse_if};
 use crate::catalog::Found;
@@ -95,7 +95,9 @@ impl Binder<'_> {
         is_paired: bool,
     ) -> Result<Source> {
         let ((left_plan, left), (right_plan, right)) = (left, right);
-        if let Some((name, _)) = right.tables.iter().find(|(name, _)| !name.is_empty() && left.table(name).is_some()) {
+        if let Some(Table { name, .. }) =
+            right.tables.iter().find(|it| left.tables.iter().any(|own| own.clashes_with(it)))
+        {
             return Err(SqlState::DUPLICATE_ALIAS.error(format!("table name \"{name}\" specified more than once")));
         }
         let shared: Vec<String> = match constraint {
@@ -129,7 +131,7 @@ impl Binder<'_> {
         }
         columns.extend([left.columns, right.columns].concat().into_iter().filter(|(name, _)| !shared.contains(name)));
         let (tables, merged) = ([left.tables, right.tables].concat(), [left.merged, right.merged].concat());
-        let mut scope = Scope { columns, tables, merged, hidden: [left.hidden, right.hidden].concat() };
+        let mut scope = Scope { columns, tables, merged };
         if let JoinConstraint::On(condition) = constraint {
             conditions.push(self.within(scope.clone(), |binder| binder.condition(condition))?);
         }
@@ -171,10 +173,10 @@ impl Binder<'_> {
                 sample: None,
                 ..
             } if with_hints.is_empty() => {
-                let (relation, hidden) = self.table(name)?;
+                let (relation, schema, oid) = self.table(name)?;
                 let own = name.0.last().and_then(|part| part.as_ident()).map(identifier).transpose()?;
                 let (plan, mut scope) = named(relation, alias.as_ref(), &own.unwrap_or_default())?;
-                scope.hidden.extend(hidden.map(|column| (scope.tables[0].0.clone(), column)));
+                (scope.tables[0].schema, scope.tables[0].oid) = (schema.filter(|_| alias.is_none()), oid);
                 Ok((plan, scope))
             }
             TableFactor::Derived { alias: None, .. } if !self.context.is_job => Err(missing_alias()),
@@ -187,14 +189,14 @@ impl Binder<'_> {
         }
     }
 
-    /// Also gives its `tableoid`, if it has one.
-    pub(super) fn table(&mut self, written: &ObjectName) -> Result<(Relation, Option<Typed>)> {
+    /// Also gives its schema and its `tableoid`, if it has those.
+    pub(super) fn table(&mut self, written: &ObjectName) -> Result<(Relation, Option<String>, Option<Typed>)> {
         let is_file = written.0.iter().any(|part| part.as_ident().is_some_and(|it| it.quote_style == Some('\'')));
         let parts = if is_file { ObjectName(Vec::new()) } else { self.without_database(written)? };
         let name = if is_file { written.to_string() } else { name_in("public", &parts)? };
         let common = self.common_tables.iter().rfind(|table| table.name == name && written.0.len() == 1);
         if let Some(table) = common {
-            return Ok((self.finish(table.relation.clone()?)?, None));
+            return Ok((self.finish(table.relation.clone()?)?, None, None));
         }
         let parts = parts
             .0
@@ -202,12 +204,12 @@ impl Binder<'_> {
             .filter_map(|part| part.as_ident())
             .map(super::names::whole_identifier)
             .collect::<Result<Vec<_>>>()?;
-        let found = match (&self.context.catalog, &parts[..]) {
+        let (schema, found) = match (&self.context.catalog, &parts[..]) {
             (Some(catalog), [name]) => catalog.relation(None, name)?,
             (Some(catalog), [schema, name]) => catalog.relation(Some(schema), name)?,
-            _ => (self.context.views)(&name).unwrap_or_else(|| Found::Table(name.clone())),
+            _ => ("public".to_owned(), (self.context.views)(&name).unwrap_or_else(|| Found::Table(name.clone()))),
         };
-        self.found(&name, found)
+        self.found(&name, found).map(|(relation, oid)| (relation, Some(schema), oid))
     }
 
     pub(super) fn found(&mut self, name: &str, found: Found) -> Result<(Relation, Option<Typed>)> {

@@ -69,7 +69,7 @@ impl Binder<'_> {
     /// A function that reads nothing else in its `FROM`.
     pub(super) fn lone_function(&mut self, item: &FunctionItem) -> Result<Source> {
         if let (Some(catalog), [], false) = (&self.context.catalog, &item.arguments[..], item.has_ordinality)
-            && let Ok(found) = catalog.relation(Some("pg_catalog"), &format!("{}()", item.name))
+            && let Ok((_, found)) = catalog.relation(Some("pg_catalog"), &format!("{}()", item.name))
         {
             return named(self.found(&item.name, found)?.0, item.alias, &item.name);
         }

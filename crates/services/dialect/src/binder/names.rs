@@ -12,31 +12,53 @@ use crate::typed::Typed;
 /// PostgreSQL cuts longer names.
 const MAX_NAME_BYTES: usize = 63;
 
-/// Those whose name may stand before a table's in the name of a column.
-pub(super) const SCHEMAS: [&str; 5] = ["public", "pg_catalog", "information_schema", "pg_temp", "log"];
-
 /// The columns that one `FROM` clause offers.
 #[derive(Clone, Default)]
 pub(super) struct Scope {
     /// What `*` and a name alone stand for. A column in `USING` is here once.
     pub columns: Vec<(String, Typed)>,
     /// What `table.*` and `table.name` stand for.
-    pub tables: Vec<(String, Vec<(String, Typed)>)>,
+    pub tables: Vec<Table>,
     /// The columns of `USING` that are computed, each with its expression on the tables' own columns.
     pub merged: Vec<(Planned, Planned)>,
-    /// By each table's name, its `tableoid`, for which `*` does not stand.
-    pub hidden: Vec<(String, Typed)>,
+}
+
+/// One item of a `FROM` clause.
+#[derive(Clone)]
+pub(super) struct Table {
+    /// Its alias, or else its own name.
+    pub name: String,
+    /// Only a stored relation without an alias has one.
+    pub schema: Option<String>,
+    pub columns: Vec<(String, Typed)>,
+    /// Its `tableoid`, for which `*` does not stand.
+    pub oid: Option<Typed>,
+}
+
+impl Table {
+    /// Whether one `FROM` clause cannot have both. Tables of one name may be told apart by their schemas.
+    pub fn clashes_with(&self, other: &Table) -> bool {
+        let differ = self.schema.as_ref().zip(other.schema.as_ref()).is_some_and(|(one, other)| one != other);
+        !self.name.is_empty() && self.name == other.name && !differ
+    }
+
+    fn is_in(&self, schema: &str) -> bool {
+        // `pg_temp` stands for the session's own temporary schema.
+        self.schema.as_ref().is_some_and(|own| own == schema || schema == "pg_temp" && own.starts_with("pg_temp_"))
+    }
 }
 
 impl Scope {
     pub fn of(table: String, relation: &Relation) -> Self {
         let columns: Vec<_> = relation.names.iter().cloned().zip(relation.values.iter().cloned()).collect();
-        Self { tables: vec![(table, columns.clone())], columns, ..Self::default() }
+        let table = Table { name: table, schema: None, columns: columns.clone(), oid: None };
+        Self { tables: vec![table], columns, ..Self::default() }
     }
 
     pub fn values_mut(&mut self) -> impl Iterator<Item = &mut Typed> {
-        let own = self.tables.iter_mut().flat_map(|(_, columns)| columns);
-        self.columns.iter_mut().chain(own).chain(&mut self.hidden).map(|(_, value)| value)
+        let (own, oids): (Vec<_>, Vec<_>) = self.tables.iter_mut().map(|it| (&mut it.columns, &mut it.oid)).unzip();
+        let columns = self.columns.iter_mut().chain(own.into_iter().flatten());
+        columns.map(|(_, value)| value).chain(oids.into_iter().flatten())
     }
 
     /// `value` as PostgreSQL sees it, which puts its expression in the place of each merged column.
@@ -48,8 +70,12 @@ impl Scope {
         Typed { expr: value.expr.clone().transform_up(replace).expect("replacing does not fail").data, ..value.clone() }
     }
 
-    pub fn table(&self, name: &str) -> Option<&[(String, Typed)]> {
-        self.tables.iter().find(|(table, _)| table == name).map(|(_, columns)| &columns[..])
+    fn table(&self, schema: Option<&str>, name: &str) -> Result<Option<&Table>> {
+        let mut found = self.tables.iter().filter(|it| it.name == name && schema.is_none_or(|schema| it.is_in(schema)));
+        match (found.next(), found.next()) {
+            (first, None) => Ok(first),
+            _ => Err(SqlState::new("42P09").error(format!("table reference \"{name}\" is ambiguous"))),
+        }
     }
 }
 
@@ -65,27 +91,33 @@ pub(super) fn find<'a>(columns: &'a [(String, Typed)], name: &str) -> Result<Opt
 impl Binder<'_> {
     pub(super) fn column(&self, parts: &[Ident]) -> Result<Typed> {
         let parts = parts.iter().map(identifier).collect::<Result<Vec<_>>>()?;
-        let found = match &parts[..] {
-            [name] => self.scopes.iter().rev().find_map(|scope| find(&scope.columns, name).transpose()).transpose()?,
-            [table, name] => find(self.table_columns(table)?, name)?,
-            [schema, table, name] if SCHEMAS.contains(&schema.as_str()) => find(self.table_columns(table)?, name)?,
-            _ => None,
+        let (name, qualifier) = parts.split_last().expect("a name has a part");
+        let (column, oid) = if qualifier.is_empty() {
+            let column = self.scopes.iter().rev().find_map(|scope| find(&scope.columns, name).transpose());
+            let tables = self.scopes.last().into_iter().flat_map(|scope| &scope.tables);
+            let oids = Vec::from_iter(tables.flat_map(|table| &table.oid));
+            (column.transpose()?, oids.first().copied().filter(|_| oids.len() == 1))
+        } else {
+            let table = self.table_named(qualifier)?;
+            (find(&table.columns, name)?, table.oid.as_ref())
         };
-        let found = found.or_else(|| match (&parts[..], &self.scopes.last()?.hidden[..]) {
-            ([name], [(_, only)]) if name == "tableoid" => Some(only),
-            ([.., table, name], all) if name == "tableoid" => {
-                all.iter().find(|(own, _)| own == table).map(|(_, it)| it)
-            }
-            _ => None,
-        });
-        refuse_if(found.is_none() && self.table_columns(&parts.join(".")).is_ok(), "a whole row as a value")?;
+        let found = column.or(oid.filter(|_| name == "tableoid"));
+        refuse_if(found.is_none() && self.table_named(&parts).is_ok(), "a whole row as a value")?;
         let missing = || SqlState::UNKNOWN_COLUMN.error(format!("column \"{}\" does not exist", parts.join(".")));
         found.cloned().ok_or_else(missing)
     }
 
-    pub(super) fn table_columns(&self, table: &str) -> Result<&[(String, Typed)]> {
-        let missing = || SqlState::UNKNOWN_TABLE.error(format!("missing FROM-clause entry for table \"{table}\""));
-        self.scopes.iter().rev().find_map(|scope| scope.table(table)).ok_or_else(missing)
+    /// The innermost table that has this name, which may begin with its schema and its database.
+    pub(super) fn table_named(&self, parts: &[String]) -> Result<&Table> {
+        let name = parts.last().expect("a name has a part");
+        let missing = || SqlState::UNKNOWN_TABLE.error(format!("missing FROM-clause entry for table \"{name}\""));
+        let schema = match parts {
+            [_] => None,
+            [schema, _] => Some(schema.as_str()),
+            [database, schema, _] if self.context.facts.contains(&("current_database", database)) => Some(&**schema),
+            _ => return Err(missing()),
+        };
+        self.scopes.iter().rev().find_map(|scope| scope.table(schema, name).transpose()).ok_or_else(missing)?
     }
 }
 

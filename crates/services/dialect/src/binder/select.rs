@@ -11,7 +11,7 @@ use sqlparser::ast::{
 use super::aggregate::AggregateCall;
 use super::constant::signed_number;
 use super::group::Grouping;
-use super::names::{SCHEMAS, column_name, identifier, name_in};
+use super::names::{column_name, identifier};
 use super::plan::{Ordered, has_sort, refuse_same_draw};
 use super::sets::List;
 use super::window::WindowCall;
@@ -113,10 +113,9 @@ impl Binder<'_> {
                 SelectItem::QualifiedWildcard(SelectItemQualifiedWildcardKind::ObjectName(table), options)
                     if is_plain(options) =>
                 {
-                    let name = name_in("public", &self.without_database(table)?)?;
-                    let own =
-                        name.split_once('.').filter(|(schema, _)| SCHEMAS.contains(schema)).map_or(&*name, |it| it.1);
-                    columns.extend_from_slice(self.table_columns(own)?);
+                    let parts =
+                        table.0.iter().map(|part| identifier(part.as_ident().ok_or_else(|| unsupported(table))?));
+                    columns.extend_from_slice(&self.table_named(&parts.collect::<Result<Vec<_>>>()?)?.columns);
                 }
                 _ => return Err(unsupported(item)),
             }

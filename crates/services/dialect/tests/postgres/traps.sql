@@ -68,6 +68,11 @@ SELECT ID, A.Id, "id" FROM A
 SELECT "ID" FROM a
 SELECT a FROM a -- refused
 SELECT public.a.id FROM public.a
+SELECT public.a.id, public.a.* FROM a
+SELECT pg_catalog.a.id FROM a
+SELECT public.a.id FROM a AS a
+SELECT (SELECT public.a.id FROM b AS a LIMIT 1) FROM a
+WITH a AS (SELECT 1 AS id) SELECT public.a.id FROM a
 SELECT x.id FROM a AS x (k, id)
 SELECT a.id FROM a AS x
 SELECT id FROM a, c

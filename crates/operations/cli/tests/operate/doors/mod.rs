@@ -6,6 +6,7 @@ mod outside_clients;
 mod own_clients;
 mod postgres;
 mod rights;
+mod schemas;
 mod wire;
 
 use std::path::PathBuf;

@@ -145,11 +145,11 @@ fn found(rows: RecordBatch, types: Vec<TypeName>) -> Result<Found> {
 }
 
 impl weir_dialect::Catalog for Catalog {
-    fn relation(&self, schema: Option<&str>, name: &str) -> Result<Found> {
+    fn relation(&self, schema: Option<&str>, name: &str) -> Result<(String, Found)> {
         self.effects().reads.extend(schema.is_none().then(|| name.into()));
         for schema in schema.map_or_else(|| self.path(true), |schema| vec![schema]) {
             if let Some(found) = self.find_in(schema, name)? {
-                return Ok(found);
+                return Ok((if schema == "pg_temp" { TEMPORARY } else { schema }.to_owned(), found));
             }
         }
         if fixed::is_postgresqls(&format!("{}.{name}", schema.unwrap_or("pg_catalog"))) {
