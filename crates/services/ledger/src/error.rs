@@ -35,7 +35,7 @@ pub enum ReadError {
     /// A condition names times whose rows have expired.
     #[error(
         "the query asks for rows that have expired. The table keeps those from {} on, which is {} in Unix seconds. \
-         Begin there, or give no lower bound. `weir.table_floors` has each table's floor",
+         Give the column a lower bound from there on, or no condition. `weir.table_floors` has each table's floor",
         humantime::format_rfc3339_seconds(std::time::UNIX_EPOCH + std::time::Duration::from_secs(.0.seconds.clamp(0, 1 << 37) as u64)),
         .0.seconds
     )]

@@ -100,6 +100,12 @@ fn a_restore_that_is_killed_late_is_run_again_and_its_cluster_tells_what_it_has_
     assert_eq!(site.status("new")["backup_ms"], taken["taken_at_ms"]);
     let after = |table: &str, epoch: u64| site.ask("new", &format!("SELECT 1 FROM {table} WHERE epoch > {epoch}"));
     assert!(after("rejects", kept + 5).unwrap_err().contains("72000"));
+    for bound in ["epoch > ?::float8", "NOT (epoch <= ?)", "epoch > (SELECT ?::numeric)"] {
+        let ask = |epoch: u64| {
+            site.ask("new", &format!("SELECT 1 FROM rejects WHERE {}", bound.replace('?', &epoch.to_string())))
+        };
+        assert!(ask(kept + 5).unwrap_err().contains("72000") && ask(kept).is_ok(), "{bound}");
+    }
     assert!(after("rejects", kept).is_ok() && after("log_gaps", kept + 5).is_ok() && after("epochs", kept + 5).is_ok());
 }
 

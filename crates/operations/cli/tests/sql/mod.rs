@@ -11,6 +11,7 @@ mod closing;
 mod drivers;
 mod epochs;
 mod exactness;
+mod expired_rows;
 mod fixture;
 mod large;
 mod limits;

@@ -131,6 +131,7 @@ fn a_views_rows_expire_by_any_kind_of_time_and_a_new_view_of_its_name_has_no_flo
             CREATE MATERIALIZED VIEW events AS SELECT id, t FROM r {condition};
             CREATE MATERIALIZED VIEW {renamed} AS SELECT t::date AS day, count(*) AS n FROM r GROUP BY 1;
             CREATE MATERIALIZED VIEW seen AS SELECT id, max(t::timestamp) AS last FROM r GROUP BY id;
+            CREATE MATERIALIZED VIEW dated AS SELECT id, t::date - 1000 AS day FROM r;
             CREATE MATERIALIZED VIEW inner_one AS SELECT t, count(*) AS n FROM r GROUP BY t;
             CREATE MATERIALIZED VIEW outer_one AS SELECT t FROM inner_one WHERE n > 1;
             CREATE SINK alerts FROM outer_one WITH (topic = 'alerts'); {more}"
@@ -146,6 +147,8 @@ fn a_views_rows_expire_by_any_kind_of_time_and_a_new_view_of_its_name_has_no_flo
     fail(&dir, "table retain inner_one --by t --for 3days --delete --dir data", "the view `outer_one` reads it");
     fail(&dir, "table retain outer_one --by t --for 3days --delete --dir data", "the sink to `alerts` reads it");
     fail(&dir, "table retain daily --by n --for 3days --delete --dir data", "is above all");
+    // The row without a time would stay.
+    fail(&dir, "table retain dated --by day --for 3days --delete --dir data", "is above all 4 rows");
     for (view, column) in [("events", "t"), ("daily", "day"), ("seen", "last")] {
         let said = succeed(&dir, &format!("table retain {view} --by {column} --for 3days --delete --dir data"));
         assert!(said.contains("2 of the 5 rows"), "{said}");
@@ -156,12 +159,13 @@ fn a_views_rows_expire_by_any_kind_of_time_and_a_new_view_of_its_name_has_no_flo
             ">= now() - interval '9 days'",
             ">= current_date - interval '9 days'",
             "< now() - interval '9 days'",
+            "<= now() + interval '1 day'",
             "= timestamptz '2001-01-01'",
             "BETWEEN timestamptz '2001-01-01' AND timestamptz '2001-02-01'",
         ] {
             client.fails(&count(bounds), "72000");
         }
-        for (bounds, rows) in [(">= now() - interval '1 day'", "1"), ("<= now() + interval '1 day'", "2")] {
+        for (bounds, rows) in [(">= now() - interval '1 day'", "1"), ("IS NOT NULL", "2")] {
             assert_eq!(client.row(&count(bounds)), rows, "{view} {bounds}");
         }
     }

@@ -128,27 +128,30 @@ impl Tables {
         let (name, Tables { schema, system, .. }) = (request.table.replace('\'', "''"), self);
         let old =
             self.number(&format!("SELECT floor_seconds FROM {system}table_floors WHERE table_name = '{name}'")).await?;
-        let count = async |condition: &str| -> Result<u64> {
-            Ok(self.number(&format!("SELECT count(*) FROM \"{schema}\".\"{table}\" {condition}")).await?.unwrap_or(0)
-                as u64)
+        let count = async |what: &str, condition: &str| -> Result<u64> {
+            let sql = format!("SELECT count({what}) FROM \"{schema}\".\"{table}\" {condition}");
+            Ok(self.number(&sql).await?.unwrap_or(0) as u64)
         };
-        let time =
-            humantime::format_rfc3339_seconds(UNIX_EPOCH + Duration::from_secs(floor_seconds as u64)).to_string();
-        let floor = match unit {
-            TimeUnit::Microseconds => format!("'{time}'"),
-            TimeUnit::Seconds => floor_seconds.to_string(),
-            TimeUnit::Days => format!("'{}'", &time[..10]),
+        let show = |seconds| humantime::format_rfc3339_seconds(UNIX_EPOCH + Duration::from_secs(seconds as u64));
+        let as_bound = |seconds: i64| match unit {
+            TimeUnit::Microseconds => format!("'{}'", show(seconds)),
+            TimeUnit::Seconds => seconds.to_string(),
+            TimeUnit::Days => format!("'{}'", &show(seconds).to_string()[..10]),
         };
-        let rises = old.is_none_or(|old| unit.count_in(old) < unit.count_in(floor_seconds));
-        let expiring_rows = if rises { count(&format!("WHERE \"{column}\" < {floor}")).await? } else { 0 };
-        let rows = count("").await?;
+        // A row without a time never expires, and says nothing of what the column holds.
+        let (rows, dated) = (count("*", "").await?, count(&format!("\"{column}\""), "").await?);
+        let expiring_rows = match old.is_none_or(|old| unit.count_in(old) < unit.count_in(floor_seconds)) {
+            true => dated - count("*", &format!("WHERE \"{column}\" >= {}", as_bound(floor_seconds))).await?,
+            false => 0,
+        };
         ensure!(
-            rows > expiring_rows || rows == 0,
-            "the floor, {time}, is above all {rows} rows. Either `{column}` is no time, or the cluster's clock is wrong"
+            dated > expiring_rows || dated == 0,
+            "the floor, {}, is above all {dated} rows. Either `{column}` is no time, or the cluster's clock is wrong",
+            show(floor_seconds)
         );
         ensure!(
-            rows > 0 || old.is_some() || unit != TimeUnit::Seconds,
-            "it has no rows yet, so nothing shows that `{column}` holds Unix seconds. Try again once it has some"
+            dated > 0 || old.is_some() || unit != TimeUnit::Seconds,
+            "it has no rows yet with a `{column}`, so nothing shows that this holds Unix seconds. Try again once it has some"
         );
         Ok(RetainOutcome {
             floor_seconds,

@@ -1,7 +1,7 @@
 //! Tables as readers see them.
 
 use serde::{Deserialize, Serialize};
-use weir_catalog::ledger::{ColumnSchema, ColumnType, EPOCH_OFFSETS, EPOCHS, TableSchema};
+use weir_catalog::ledger::{ColumnSchema, ColumnType, EPOCH_OFFSETS, EPOCHS, OWN_TABLES, TableSchema};
 
 use crate::file::{deleted_position, epoch_position};
 
@@ -28,6 +28,12 @@ impl Relation {
     /// Whether the rows of old epochs leave it.
     pub fn expires(&self) -> bool {
         self.is_changes
+    }
+
+    /// Whether a reader follows it by its epochs, and so must hear of those that were lost. A table without a key is its
+    /// own list of changes. But the ledger's own are where a reader learns what was lost.
+    pub fn lists_changes(&self) -> bool {
+        self.is_changes || self.lookup_column.is_none() && !OWN_TABLES.contains(&self.table.as_str())
     }
 
     /// The relations that a table gives.

@@ -10,9 +10,7 @@ use weir_catalog::extents::Span;
 use weir_catalog::incarnations::{EpochGap, LogGap};
 use weir_catalog::job::Epoch;
 use weir_catalog::jobs::Schema;
-use weir_catalog::ledger::{
-    Bounds, EPOCH_OFFSETS, EPOCHS, EpochRecord, File, Floor, LOG_GAPS, OWN_TABLES, Run, TableSchema,
-};
+use weir_catalog::ledger::{Bounds, EPOCH_OFFSETS, EPOCHS, EpochRecord, File, Floor, LOG_GAPS, Run, TableSchema};
 use weir_runtime::Backoff;
 use weir_store::Store;
 
@@ -236,8 +234,7 @@ impl Snapshot {
         }
         let Some(floor) = self.view.tables[&relation.table].floor_at(self.epoch) else { return Ok(None) };
         let reaches_below = |&(column, Bounds { first, last }): &(usize, Bounds<i64>)| {
-            let lowest_named = if first == i64::MIN { last } else { first };
-            column == floor.column.position && first <= last && lowest_named < floor.lowest()
+            column == floor.column.position && first <= last && first < floor.lowest()
         };
         if scan.ranges.iter().any(reaches_below) { Err(ReadError::BelowFloor(floor)) } else { Ok(Some(floor)) }
     }
@@ -420,8 +417,7 @@ impl Snapshot {
             epochs.first = epochs.first.max(self.oldest_kept());
             table.runs.changes(epochs).collect()
         } else if !table.schema.is_keyed() {
-            // Such a table is its own list of changes. But the ledger's own are where a reader learns what was lost.
-            if !OWN_TABLES.contains(&relation.table.as_str()) {
+            if relation.lists_changes() {
                 self.check_not_lost(scan.epochs)?;
             }
             table.current().iter().filter(|run| run.id.epochs.overlaps(epochs)).collect()

@@ -30,7 +30,8 @@ pub(super) struct Query {
 impl Planner {
     pub fn new(limits: Limits) -> Self {
         let configuration = SessionConfig::new().with_default_catalog_and_schema(DATABASE, "public");
-        let session = weir_dialect::session(configuration, Room::new(limits)).with_runtime_env(runtime()).build();
+        let session = weir_dialect::session(configuration, Room::new(limits)).with_runtime_env(runtime());
+        let session = session.with_query_planner(Arc::new(crate::source::FloorGuard)).build();
         Self { session }
     }
 

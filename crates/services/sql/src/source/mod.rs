@@ -3,10 +3,10 @@
 //! A snapshot stays in the node. A query borrows it: it asks for plans and for bytes, and decodes them in its backend.
 
 mod added_jobs;
-mod below_floor;
 pub(crate) mod columns;
 mod conditions;
 mod epochs;
+mod expired_rows;
 mod expiry;
 mod filters;
 mod floors;
@@ -42,6 +42,7 @@ use weir_security::{Rights, Visitor};
 use self::added_jobs::{AddedViews, LatestViews};
 pub(crate) use self::conditions::mark_hidden_bounds;
 pub(crate) use self::epochs::{EpochChoices, FIRST_SCHEMA};
+pub(crate) use self::expired_rows::FloorGuard;
 pub(crate) use self::log::LogSnapshot;
 use self::log::{Log, LogSurvey, Stretch};
 pub(crate) use self::lookup::{Arguments, Plan, Plans};

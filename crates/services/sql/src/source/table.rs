@@ -5,9 +5,11 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 
 use async_trait::async_trait;
+use datafusion::arrow::array::Int64Array;
+use datafusion::arrow::compute::cast;
 use datafusion::arrow::datatypes::SchemaRef;
 use datafusion::catalog::{SchemaProvider, Session, TableProvider};
-use datafusion::common::Result;
+use datafusion::common::{Result, ScalarValue};
 use datafusion::datasource::{MemTable, TableType};
 use datafusion::logical_expr::utils::conjunction;
 use datafusion::logical_expr::{Expr, TableProviderFilterPushDown, lit};
@@ -15,7 +17,7 @@ use datafusion::physical_plan::ExecutionPlan;
 use siphasher::sip::SipHasher13;
 use weir_catalog::incarnations::EpochGap;
 use weir_catalog::jobs::Schema;
-use weir_catalog::ledger::Bounds;
+use weir_catalog::ledger::Floor;
 use weir_ledger::{Epoch, EpochFilter, Relation, Scan};
 
 use super::added_jobs::AddedTables;
@@ -24,7 +26,7 @@ use super::log::Topic;
 use super::resolved::Resolved;
 use super::rows::Rows;
 use super::shown::Shown;
-use super::{Contents, Errand, Fetched, Lender, Loan, below_floor, columns, expiry, filters};
+use super::{Contents, Errand, Fetched, Lender, Loan, columns, expiry, filters};
 use crate::error::{SqlError, SqlState};
 use crate::variables::EXPIRED_CHANGES;
 
@@ -202,16 +204,20 @@ impl Table {
         let epochs = self.around_gaps(self.epochs(&condition, session), &condition, session);
         let keys = relation.lookup_column.and_then(|column| filters::keys(&condition, &relation.columns[column]));
         let mut ranges = filters::ranges(&condition, relation);
-        ranges.extend(self.range_below_floor(&condition, session));
+        // The query needs no expired row, or it would not have come so far.
+        if let Some(floor) = self.contents.floors.get(&relation.name) {
+            let of_time = ranges.iter_mut().filter(|(column, _)| *column == floor.column.position);
+            of_time.for_each(|(_, range)| range.first = range.first.max(floor.lowest()));
+        }
         Scan { projection: projection.cloned(), epochs, keys, ranges, ..Scan::of(&relation.name) }
     }
 
-    /// A range for the ledger to refuse, if `condition` names a time below the floor in another type than the column's.
-    fn range_below_floor(&self, condition: &Expr, session: &dyn Session) -> Option<(usize, Bounds<i64>)> {
-        let floor = self.contents.floors.get(&self.relation.name)?;
-        let (position, lowest) = (floor.column.position, floor.lowest());
-        let column = self.schema.field_with_name(&self.relation.columns.get(position)?.name).ok()?;
-        below_floor::is_named(condition, column, lowest, session).then(|| (position, Bounds::only(lowest - 1)))
+    /// Its floor, the place of that one's column, and the latest time that has expired.
+    pub fn floor(&self) -> Option<(Floor, usize, ScalarValue)> {
+        let floor = *self.contents.floors.get(&self.relation.name)?;
+        let place = self.schema.index_of(&self.relation.columns.get(floor.column.position)?.name).ok()?;
+        let latest = cast(&Int64Array::from(vec![floor.lowest() - 1]), self.schema.field(place).data_type()).ok()?;
+        Some((floor, place, ScalarValue::try_from_array(&latest, 0).ok()?))
     }
 
     /// Refuses a reader that goes on from an epoch of a predecessor, whose rows nothing deletes.
@@ -250,7 +256,7 @@ impl Table {
     /// The ledger refuses a range of changes that begins among lost epochs. This makes it begin there if `condition` does.
     fn around_gaps(&self, mut bounds: EpochFilter, condition: &Expr, session: &dyn Session) -> EpochFilter {
         let Contents { gaps, skips_expired, .. } = &*self.contents;
-        for (index, gap) in gaps.iter().enumerate().filter(|_| self.relation.expires()) {
+        for (index, gap) in gaps.iter().enumerate().filter(|_| self.relation.lists_changes()) {
             let (first_lost, last_lost) = (gap.after.next(), gap.next.0 - 1);
             if *skips_expired {
                 bounds.from = bounds.from.map(|from| if gap.contains(from) { gap.next } else { from });
@@ -288,7 +294,7 @@ impl TableProvider for Table {
         _: Option<usize>,
     ) -> Result<Arc<dyn ExecutionPlan>> {
         if let Some(problem) = &self.problem {
-            // It may quote a value, so the node first says whether the user may read the view.
+            // The node first says whether the user may read the view.
             let refusal = self.loan.count(Scan::of(&self.relation.name)).await.err();
             return Err(refusal
                 .filter(|it| it.state == SqlState::NOT_ALLOWED)
