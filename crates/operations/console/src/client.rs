@@ -110,7 +110,7 @@ pub struct JobTarget {
     #[command(flatten)]
     pub cluster: Target,
     /// The job, if it is one that `weir job add` has added [default: the first]
-    #[arg(long = "name", value_name = "JOB")]
+    #[arg(long = "name", value_name = "JOB", overrides_with = "job_name")]
     job_name: Option<String>,
 }
 
