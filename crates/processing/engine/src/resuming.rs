@@ -164,10 +164,10 @@ fn passed(read: &ByPartition, next: &ByPartition) -> Lost {
     ranges.filter(|(_, range)| !range.is_empty()).collect()
 }
 
-/// Has the source `name` go on in `partition` with no proof that it still has what was read.
-fn give_up_proof(checkpoint: &mut Manifest, name: &str, source: &dyn Partitions, partition: u32) {
+/// Has the source `name` go on in `partition` with only the `rest` of its fingerprint, and no proof that it still has what was read.
+fn give_up_proof(checkpoint: &mut Manifest, name: &str, partition: u32, rest: impl Fn(&str) -> Option<String>) {
     if let Some(fingerprints) = checkpoint.fingerprints.get_mut(name) {
-        let rest = fingerprints.remove(&partition).and_then(|it| source.without_proof(&it));
+        let rest = fingerprints.remove(&partition).and_then(|it| rest(&it));
         fingerprints.extend(rest.map(|rest| (partition, rest)));
     }
 }
@@ -222,7 +222,7 @@ impl Resuming<'_> {
         for (&partition, &offset) in offsets {
             if Waiver::Fingerprint(name, partition, offset).is_in(drops) {
                 tracing::warn!("partition {partition} of `{name}` is read from {offset} without proof");
-                give_up_proof(checkpoint, name, source, partition);
+                give_up_proof(checkpoint, name, partition, |it| source.without_proof(it));
             }
         }
         let takes_what_is_left = !was_read || is_added && source.allows_compaction();
@@ -237,9 +237,10 @@ impl Resuming<'_> {
         // Even a source that allows compaction must not miss the deletion of a row that it has already read.
         if !self.skips_compacted() {
             excused.retain(|partition, _| {
-                let is_unread = |start| offsets.get(partition).is_none_or(|&offset| offset <= start);
+                let has_no_rows =
+                    |start| !source.has_deletions() || offsets.get(partition).is_none_or(|&it| it <= start);
                 let held = self.held.get(*partition as usize);
-                held.is_none_or(|it| !it.is_compacted || source.allows_compaction() && is_unread(it.start))
+                held.is_none_or(|it| !it.is_compacted || source.allows_compaction() && has_no_rows(it.start))
             });
         }
         checkpoint.excuse(name, excused);
@@ -269,7 +270,7 @@ impl Resuming<'_> {
         let lost = passed(&checkpoint.offsets[self.name], &oldest);
         for (&partition, range) in &lost {
             checkpoint.offsets.entry(self.name.to_owned()).or_default().insert(partition, range.end);
-            give_up_proof(checkpoint, self.name, self.source, partition);
+            give_up_proof(checkpoint, self.name, partition, |it| self.source.after_skipping(it, range));
         }
         Ok(lost)
     }
@@ -429,6 +430,7 @@ mod tests {
     /// A compacted topic whose two partitions have the offsets below 100.
     struct Compacted {
         is_allowed: bool,
+        has_deletions: bool,
     }
 
     #[async_trait::async_trait(?Send)]
@@ -452,10 +454,14 @@ mod tests {
         fn allows_compaction(&self) -> bool {
             self.is_allowed
         }
+
+        fn has_deletions(&self) -> bool {
+            self.has_deletions
+        }
     }
 
     fn excused_after(checkpoint: &mut Manifest, held: &[HeldPartition], skips_lost: bool) -> ByPartition {
-        excused_for(&Compacted { is_allowed: false }, checkpoint, held, skips_lost)
+        excused_for(&Compacted { is_allowed: false, has_deletions: false }, checkpoint, held, skips_lost)
     }
 
     fn excused_for(
@@ -482,11 +488,13 @@ mod tests {
     }
 
     #[test]
-    fn a_source_that_allows_compaction_is_excused_only_where_it_had_read_nothing_when_the_job_stopped() {
-        let (source, mut begun) = (Compacted { is_allowed: true }, Manifest::default());
+    fn a_source_that_allows_compaction_is_excused_only_where_it_had_no_row_to_delete_when_the_job_stopped() {
+        let (source, mut begun) = (Compacted { is_allowed: true, has_deletions: true }, Manifest::default());
         excused_for(&source, &mut begun, &[], false);
         begun.offsets.insert("topic".to_owned(), [(0, 0), (1, 40)].into());
         let held = [HeldPartition { start: 0, is_compacted: true }; 2];
+        let appended = Compacted { has_deletions: false, ..source };
+        assert_eq!(excused_for(&appended, &mut begun, &held, false), [(0, 100), (1, 100)].into());
         assert_eq!(excused_for(&source, &mut begun, &held, false), [(0, 100)].into());
         assert_eq!(excused_for(&source, &mut begun, &held, true), [(0, 100), (1, 100)].into());
     }

@@ -34,6 +34,8 @@ const BACKFILL_TURNS: u32 = 8;
 const OLD_SOURCES: &str =
     "if only the old sources need records that are gone, upgrade to the same file with `--drop 'way back'`";
 const WAY_BACK: &str = "a changed view cannot catch up, and an upgrade to the old file would bring the old one back";
+const LEAVE_OUT: &str =
+    "a new view cannot catch up. It skips nothing that the job has read before, so upgrade to a file without that view";
 const CANCEL: &str = "a changed view cannot catch up, and `weir upgrade --cancel` would let the old one go on";
 
 /// Shown to the simulator after each read of so many records of history, so that a test can make a replay last.
@@ -163,6 +165,17 @@ impl<D: Decoder> Partitions for Replayable<D> {
 
     fn allows_compaction(&self) -> bool {
         self.sources.all.iter().all(|(_, source)| source.allows_compaction)
+    }
+
+    fn has_deletions(&self) -> bool {
+        self.sources.all.iter().any(|(_, source)| !source.key.is_empty())
+    }
+
+    /// A new source that had come as far as the job skips with it. One that is further back would lack what others have.
+    fn after_skipping(&self, fingerprint: &str, lost: &Range<i64>) -> Option<String> {
+        let skip =
+            |it: Replay| Replay { position: if it.position < lost.start { it.position } else { lost.end }, ..it };
+        Kept { replay: Kept::read(fingerprint).replay.map(skip), proof: "" }.write()
     }
 
     fn still_needs(&self, offset: i64, fingerprint: &str) -> i64 {
@@ -450,7 +463,7 @@ impl<D: Decoder<Output = Read>> ReplayingReader<D> {
         match &self.sources.catch_up {
             catch_up if catch_up.is_staged => error.context(CANCEL),
             catch_up if catch_up.has_reserve() => error.context(WAY_BACK),
-            _ => error,
+            _ => error.context(LEAVE_OUT),
         }
     }
 }

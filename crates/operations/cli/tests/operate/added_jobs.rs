@@ -320,3 +320,29 @@ fn advice_about_an_added_job_names_it() {
     site.refuses("upgrade --name notes --job notes.sql", "`weir upgrade --cancel --name notes`");
     site.lists("*weir upgrade --cancel --name notes*");
 }
+
+#[test]
+fn a_job_that_stopped_in_a_new_sources_first_read_can_skip_what_has_expired_since() {
+    let mut site = shop();
+    site.run(
+        r#"view 'notes (words text)' notes 'noted AS SELECT words FROM notes' > notes.sql; cat big.sql notes.sql > more.sql
+        add maker notes.sql; weir job remove --dir data maker --delete
+        head -c 45000000 /dev/urandom | base64 -w 1000 | sed 's/.*/1|{"words": "&"}/' | send notes
+        weir job set --dir data big --read-mib 1; weir upgrade --dir data --name big --job more.sql"#,
+    );
+    site.answers("SELECT max(next_offset) > 2000 FROM big.epoch_offsets WHERE topic = 'notes'", "t");
+    site.run(
+        r#"used() { weir job list --dir data | grep -oE '[0-9]+ of' | cut -d ' ' -f 1; }
+        becomes '*Budget*' 'weir job set --dir data big --disk-mib $(($(used) + 1))'"#,
+    );
+    site.lists("*has stopped*");
+    site.run(
+        r#"weir set retention 5s --dir data --delete; becomes 0 'kcat -b "$KAFKA" -C -t notes -eq | wc -l'
+        weir set retention 1day --dir data; echo '1|{"words": "new"}' | send notes
+        weir job set --dir data big --disk-mib 500"#,
+    );
+    site.lists("*Nothing was skipped*");
+    site.run("weir skip-lost --dir data --name big notes");
+    let skipped = "SELECT sum(next_offset - first_offset) FROM big.log_gaps WHERE topic = 'notes'";
+    site.answers(&format!("SELECT count(*) + ({skipped}) FROM big.noted"), "60001");
+}

@@ -105,6 +105,18 @@ pub trait Partitions: 'static {
         false
     }
 
+    /// Whether a record may delete or replace an earlier one's row.
+    #[doc(hidden)]
+    fn has_deletions(&self) -> bool {
+        true
+    }
+
+    /// What is left of a `fingerprint` once the job has skipped the `lost` offsets, at whose start it stood.
+    #[doc(hidden)]
+    fn after_skipping(&self, fingerprint: &str, _lost: &std::ops::Range<i64>) -> Option<String> {
+        self.without_proof(fingerprint)
+    }
+
     /// The offset to release, for a reader that has got to `offset` and left this [fingerprint](Reader::fingerprint). It
     /// is an earlier one while the reader goes through old records again.
     fn still_needs(&self, offset: i64, _fingerprint: &str) -> i64 {
