@@ -19,6 +19,7 @@ use serde::{Deserialize, Serialize};
 use weir_runtime::faults::planted;
 use weir_runtime::version::ClusterVersion;
 
+pub(crate) use self::gaps::Dates;
 pub use self::gaps::{EpochGap, FormerGaps, Gaps, Growths, ListGaps, LogGap};
 pub use self::jumps::Jumps;
 pub use self::outside::{

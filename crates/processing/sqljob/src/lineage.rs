@@ -14,6 +14,7 @@ pub(crate) struct Lineage {
     /// By name. A view that was dropped stays, since it may come back.
     views: Common<BTreeMap<String, Incarnation>>,
     first_epoch: u64,
+    has_past: bool,
     environment: Environment,
 }
 
@@ -27,7 +28,12 @@ struct Incarnation {
 impl Lineage {
     pub fn new(pipeline: &Pipeline) -> Lineage {
         let views = pipeline.common("the views' tables", async |_, _| Ok(Default::default()));
-        Lineage { views, first_epoch: pipeline.first_epoch().0, environment: pipeline.environment().clone() }
+        Lineage {
+            views,
+            first_epoch: pipeline.first_epoch().0,
+            has_past: pipeline.has_past(),
+            environment: pipeline.environment().clone(),
+        }
     }
 
     /// Says in each of `views` when it was last changed. Call it at the end of a generation's first epoch.
@@ -36,14 +42,14 @@ impl Lineage {
     pub fn trace<T>(self, views: Vec<(&mut StoredView, bool)>, is_new: bool, output: &BatchOutput<T>) {
         let (mut known, now, meta) = (self.views.get(), Some(self.first_epoch), self.environment.meta);
         let mut tables = BTreeMap::new();
-        if self.first_epoch > 1 && views.iter().any(|(view, _)| !known.contains_key(&view.name)) {
+        if self.has_past && views.iter().any(|(view, _)| !known.contains_key(&view.name)) {
             tables = output.wait(async move { meta.query(CountRuns).await });
         }
-        if self.first_epoch > 1 && is_new {
+        if self.has_past && is_new {
             known.insert(FORGOTTEN.to_owned(), Incarnation { changed_in: now, ..Incarnation::default() });
         }
         // A checkpoint of cluster version 1 does not say which names have been in use.
-        let is_untraced = self.first_epoch > 1 && known.is_empty();
+        let is_untraced = self.has_past && known.is_empty();
         for (view, has_new_table) in views {
             let (table, columns) = (view.table.clone(), Vec::from_iter(view.columns.iter().map(|it| it.name.clone())));
             view.changed_in = match known.get(&view.name) {

@@ -143,7 +143,7 @@ fn decode(graph: &Graph<'_>, name: &str, sources: &[(usize, &Source)]) -> Stream
     let decoder = Decoder { decoders: decoders.into(), room, read_bytes, read_ms, host, catch_up: catch_up.clone() };
     let topic = Rc::new(weir::log::locate(pipeline.environment(), name, decoder));
     // A job's first views follow its input from the start.
-    let backlog = (pipeline.first_epoch().0 > 1).then(|| Backlog::of(&pipeline.environment().host, topic.clone()));
+    let backlog = pipeline.has_past().then(|| Backlog::of(&pipeline.environment().host, topic.clone()));
     let all = sources.iter().map(|(part, source)| (*part, (*source).clone())).collect();
     let replayable = Replayable::new(graph, topic, backlog, all, progress);
     let starts = pipeline.starts_of(name);

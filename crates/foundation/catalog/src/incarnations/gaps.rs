@@ -8,7 +8,8 @@ use weir_runtime::version::ClusterVersion;
 
 use super::jumps::Jump;
 use crate::job::Epoch;
-use crate::jobs::JobId;
+use crate::jobs::{JobId, JobSlot};
+use crate::ledger::Ledger;
 use crate::{Catalog, JobQuery};
 
 impl Catalog {
@@ -23,9 +24,17 @@ impl Catalog {
             offsets.push(LogGap { epoch: first_epoch, ..LogGap::default() });
         }
         let losses = slot.added.kept_at_losses.iter().map(|(&next, &after)| EpochGap { after, next });
-        // Topics are dated by the first job's epochs alone.
+        let (growths, former) = slot.added.dates.clone();
         let skipped = slot.job.lost_records.skipped.clone();
-        Gaps { epochs: start.into_iter().chain(losses).collect(), offsets, skipped, undeleted, ..Gaps::default() }
+        Gaps {
+            epochs: start.into_iter().chain(losses).collect(),
+            offsets,
+            made_after: [].into(),
+            former,
+            growths,
+            skipped,
+            undeleted,
+        }
     }
 
     pub(super) fn gaps(&self) -> Gaps {
@@ -49,28 +58,49 @@ impl Catalog {
         Gaps { epochs, offsets, made_after, former, growths, skipped, undeleted }
     }
 
-    /// Notes that a topic has just got the partitions from `first` on. Before any loss, no epoch has rows to gain.
-    pub(crate) fn date_growth(&mut self, topic: String, first: u32) {
-        if !self.incarnations.losses.is_empty() && self.plan.version >= ClusterVersion::SECOND {
-            self.incarnations.growths.entry(topic).or_default().push((first as i32, self.jobs.first().ledger.head()));
+    /// The jobs by whose epochs topics are dated. Before any loss, no epoch has rows to gain or to lose.
+    fn dated_jobs(&self) -> Vec<JobId> {
+        let since = |id: &JobId| if id.is_first() { ClusterVersion::SECOND } else { ClusterVersion::FOURTH };
+        let ids = self.jobs.ids().into_iter().filter(|_| !self.incarnations.losses.is_empty());
+        ids.filter(|id| self.plan.version >= since(id)).collect()
+    }
+
+    fn dates_of(&mut self, job_id: JobId) -> (&mut Growths, &mut Vec<FormerGaps>, &Ledger) {
+        let JobSlot { ledger, added, .. } = &mut self.jobs[job_id];
+        match job_id {
+            JobId::FIRST => (&mut self.incarnations.growths, &mut self.incarnations.former_gaps, ledger),
+            _ => (&mut added.dates.0, &mut added.dates.1, ledger),
+        }
+    }
+
+    /// Notes that a topic has just got the partitions from `first` on, or has been made if that is 0.
+    pub(crate) fn date_growth(&mut self, topic: &str, first: u32) {
+        // A topic itself says after which of the first job's epochs it was made.
+        for job_id in self.dated_jobs().into_iter().filter(|id| first > 0 || !id.is_first()) {
+            let (growths, _, ledger) = self.dates_of(job_id);
+            growths.entry(topic.to_owned()).or_default().push((first as i32, ledger.head()));
         }
     }
 
     /// Keeps the rows of a topic that is about to be deleted, for as long as an epoch that has shown them can be chosen.
     pub(crate) fn keep_gaps_of(&mut self, topic: &str) {
-        let gaps = self.gaps();
-        let mut rows = BTreeMap::<Epoch, Vec<LogGap>>::new();
-        for gap in gaps.offsets.iter().filter(|gap| gap.topic == topic) {
-            rows.entry(gaps.partition_made_after(gap).unwrap_or_default()).or_default().push(gap.clone());
+        for job_id in self.dated_jobs() {
+            let gaps = self.gaps_of(job_id);
+            let mut rows = BTreeMap::<Epoch, Vec<LogGap>>::new();
+            for gap in gaps.offsets.iter().filter(|gap| gap.topic == topic) {
+                rows.entry(gaps.partition_made_after(gap).unwrap_or_default()).or_default().push(gap.clone());
+            }
+            let (growths, former, ledger) = self.dates_of(job_id);
+            growths.remove(topic);
+            if !rows.is_empty() {
+                former.extend(rows.into_iter().map(|(made_after, rows)| FormerGaps {
+                    rows,
+                    made_after,
+                    last: ledger.head(),
+                }));
+                former.retain(|former| ledger.may_choose_among(former.epochs()));
+            }
         }
-        self.incarnations.growths.remove(topic);
-        if rows.is_empty() || self.plan.version < ClusterVersion::SECOND {
-            return;
-        }
-        let last = self.jobs.first().ledger.head();
-        let former = rows.into_iter().map(|(made_after, rows)| FormerGaps { rows, made_after, last });
-        self.incarnations.former_gaps.extend(former);
-        self.incarnations.former_gaps.retain(|former| self.jobs.first().ledger.may_choose_among(former.epochs()));
     }
 }
 
@@ -112,6 +142,9 @@ pub struct Gaps {
 
 /// For each time that a topic has grown since the first loss, its first new partition and the newest epoch then.
 pub type Growths = BTreeMap<String, Vec<(i32, Epoch)>>;
+
+/// When topics came, grew and went, by the epochs of an added job.
+pub(crate) type Dates = (Growths, Vec<FormerGaps>);
 
 /// The rows that `log_gaps` had for partitions that were made together, until their topic was deleted.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

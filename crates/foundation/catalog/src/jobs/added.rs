@@ -12,6 +12,7 @@ use weir_runtime::version::ClusterVersion;
 use super::budget::Readings;
 use super::spell::Spell;
 use super::{JobId, JobSettings, JobSlot, JobUsage, Phase, PlannedJob};
+use crate::incarnations::Dates;
 use crate::job::{Epoch, Generation, JobRelease, Program};
 use crate::log::{DeclareInputs, InputRefusal};
 use crate::sessions::Role;
@@ -42,6 +43,13 @@ pub(crate) struct Added {
     /// It [lacks a stand-in](PlannedJob::lacks_stand_in).
     #[serde(default, skip_serializing_if = "Spell::is_over")]
     pub exposed: Spell,
+    /// From cluster version 4 on, and only after a loss.
+    #[serde(default, skip_serializing_if = "is_undated")]
+    pub dates: Dates,
+}
+
+fn is_undated((growths, former): &Dates) -> bool {
+    growths.is_empty() && former.is_empty()
 }
 
 /// Why a job was not added, changed or removed.

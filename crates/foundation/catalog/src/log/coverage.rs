@@ -111,6 +111,7 @@ impl Catalog {
 
     /// Notes that a topic has just been made.
     pub(super) fn date_topic(&mut self, name: &str) {
+        self.date_growth(name, 0);
         let epoch = Some(self.jobs.first().ledger.head()).filter(|_| self.plan.version >= ClusterVersion::SECOND);
         self.log.layout.topics.entry(name.to_owned()).and_modify(|topic| topic.epochs.made_after = epoch);
     }

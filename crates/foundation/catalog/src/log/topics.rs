@@ -127,7 +127,7 @@ impl Command for AddPartitions {
             (Ruling::Allowed, true) => {}
             (Ruling::Allowed, false) => {
                 log.grow_topic(self.name.clone(), self.partitions, catalog.plan.version);
-                catalog.date_growth(self.name, present);
+                catalog.date_growth(&self.name, present);
             }
             (Ruling::Refused, true) => return Err(TopicRefusal::FeedsJob),
             (Ruling::Refused, false) => {

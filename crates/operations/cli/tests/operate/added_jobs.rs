@@ -346,3 +346,13 @@ fn a_job_that_stopped_in_a_new_sources_first_read_can_skip_what_has_expired_sinc
     let skipped = "SELECT sum(next_offset - first_offset) FROM big.log_gaps WHERE topic = 'notes'";
     site.answers(&format!("SELECT count(*) + ({skipped}) FROM big.noted"), "60001");
 }
+
+#[test]
+fn all_changes_of_a_job_can_be_read_though_its_epochs_begin_above_a_removed_jobs() {
+    let mut site = shop();
+    let last = site.ask("SELECT max(epoch) FROM big.epochs");
+    site.run("weir job remove --dir data big --delete; add big big.sql");
+    site.answers("SELECT max(n) FROM big.totals_changes WHERE epoch > 0", "10");
+    assert_eq!(site.ask("SELECT max(n) FROM big.totals_changes"), "10");
+    site.answers(&format!("SELECT max(n) FROM big.totals_changes WHERE epoch > {last}"), "*ERROR*");
+}

@@ -39,6 +39,8 @@ pub(crate) struct Context {
     pub identities: RefCell<crate::checkpoint::Identities>,
     /// The epoch with which the generation begins.
     pub first_epoch: Cell<Epoch>,
+    /// Whether the job has had an epoch before that.
+    pub has_past: Cell<bool>,
     pub generation: Cell<weir_catalog::job::Generation>,
     pub clock: Clock,
     /// The append time of the records that are on their way from a source to their first exchange, if it is wanted.
@@ -79,6 +81,7 @@ impl Context {
             cluster_version: environment.meta.version().into(),
             identities: RefCell::default(),
             first_epoch: Epoch(1).into(),
+            has_past: false.into(),
             generation: Cell::default(),
             clock: Clock::default(),
             appended_ms: Cell::new(None),

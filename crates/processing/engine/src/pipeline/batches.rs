@@ -144,6 +144,12 @@ impl Pipeline {
         self.context().first_epoch.get()
     }
 
+    /// Whether the job has had an earlier epoch. Its first need not be 1: not after a restore, nor under a removed job's name.
+    #[doc(hidden)]
+    pub fn has_past(&self) -> bool {
+        self.context().has_past.get()
+    }
+
     /// The one that this worker is laid out for.
     pub fn generation(&self) -> weir_catalog::job::Generation {
         self.context().generation.get()

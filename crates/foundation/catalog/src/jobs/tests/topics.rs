@@ -108,3 +108,29 @@ fn the_first_job_is_not_upgraded_to_take_producers_that_an_added_job_would_keep_
     upgrade(&mut fixture, JobId::FIRST, lenient).unwrap();
     assert_eq!(ruling(&fixture, "events", Hazard::Repeats), Ruling::Allowed);
 }
+
+#[test]
+fn after_a_restore_no_epoch_of_an_added_job_gains_or_loses_gaps_with_a_topic() {
+    let (mut fixture, operator) = newest_cluster();
+    establish(&mut fixture, JobId::FIRST, &[]);
+    let id = add(&mut fixture, "side", DeclareInputs::default()).unwrap();
+    let topic = |name: &str| CreateTopic { name: name.into(), partitions: 1, ..Default::default() };
+    ["older", "grown"].into_iter().for_each(|name| fixture.execute(operator, topic(name)).unwrap());
+    let (runs, folders) = (VoterRuns(vec![1, 2, 3]), Default::default());
+    fixture.change(Change::Reincarnate(Reincarnation { succession: Succession::AfterLoss, runs, folders }));
+    let (operator, epoch) = (join(&mut fixture, id, "1"), fixture.catalog.next_epoch(id));
+    let description = EpochDescription { epoch, previous: Epoch(0), transactions: vec![], offsets: vec![] };
+    execute(&mut fixture, operator, id, Commit { description, transactions: Vec::new() }).unwrap();
+    let rows = |fixture: &Fixture, epoch| {
+        let rows = crate::incarnations::ListGaps.answer_in(id, &fixture.catalog).as_of(epoch);
+        Vec::from_iter(rows.iter().map(|gap| format!("{}/{}", gap.topic, gap.partition))).join(" ")
+    };
+    assert_eq!(rows(&fixture, epoch), "grown/0 older/0 readings/0");
+
+    fixture.execute(operator, topic("newer")).unwrap();
+    let growth = crate::log::AddPartitions { name: "grown".into(), partitions: 2, is_trial: false };
+    fixture.execute(operator, growth).unwrap();
+    fixture.execute(operator, DeleteTopic { first: PartitionId(1) }).unwrap();
+    assert_eq!(rows(&fixture, epoch), "grown/0 older/0 readings/0");
+    assert_eq!(rows(&fixture, epoch.next()), "grown/0 grown/1 newer/0 readings/0");
+}

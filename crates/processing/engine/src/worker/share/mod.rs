@@ -90,6 +90,7 @@ impl Share {
         context.cluster_version.set(Outline::version_of(&deployment.parts));
         context.identities.replace(deployment.identities.clone());
         context.first_epoch.set(next_epoch);
+        context.has_past.set(epoch > Epoch(0));
         context.generation.set(deployment.generation);
         context.show_operators_to(watchdog);
         let dataflow = job.instantiate(&context)?;
