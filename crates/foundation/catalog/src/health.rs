@@ -10,6 +10,7 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 use weir_runtime::Address;
 use weir_runtime::faults::reached;
+use weir_runtime::version::ClusterVersion;
 
 use crate::job::Epoch;
 use crate::jobs::JobId;
@@ -133,13 +134,16 @@ impl Verdicts {
 
 /// Puts machines that hold the job up into quarantine, or begins their probation anew. No quota applies.
 ///
-/// An added job may itself be at fault. So it moves only its own processes away from them, for a while.
+/// An added job may itself be at fault. So it moves only its own processes away from them, and its topics' leaders, for a while.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Quarantine {
     /// The machines. One whose network or processor already has a verdict keeps that.
     pub machines: BTreeSet<String>,
     /// Machines that were put there by this command for what these explain better, or to no avail. They leave at once.
     pub instead_of: BTreeSet<String>,
+    /// A machine whose broker has left the job's reads unanswered. From cluster version 4 it counts for an added job.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub silent_broker: Option<String>,
 }
 
 impl JobCommand for Quarantine {
@@ -152,6 +156,9 @@ impl JobCommand for Quarantine {
             health
                 .left_out
                 .extend(self.machines.into_iter().map(|it| ((job_id, it), context.running_ms + LEFT_OUT_MS)));
+            let machine = self.silent_broker.filter(|_| catalog.plan.version >= ClusterVersion::FOURTH);
+            let session = catalog.sessions.up(Role::Log).find(|it| Some(&it.node.machine) == machine.as_ref());
+            session.into_iter().for_each(|broker| catalog.log.lead_inputs_without(job_id, broker.id));
             return catalog.enter_verdicts(Vec::new(), *context);
         }
         health

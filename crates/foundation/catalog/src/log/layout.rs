@@ -115,6 +115,9 @@ pub struct Topic {
     /// It has one if it was made, or brought back, at cluster version 4.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub(super) lineage: Option<super::lineage::Lineage>,
+    /// The brokers that it [does without](super::detours), oldest first, and until when by the log's clock.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub(super) detours: Vec<(BrokerId, u64)>,
 }
 
 impl Topic {
@@ -190,7 +193,9 @@ impl Layout {
                 |number| all_homes[if count < homes { (first + number) % homes } else { number * homes / count }];
             let mut own = Vec::from_iter((0..count).map(home));
             topic.move_to_readers(&mut own, &all_homes, |_| true);
-            let are_homeless = Vec::from_iter(own.iter().map(|home| !can_lead(home)));
+            let up = topic.without_detours(&up);
+            let are_homeless =
+                Vec::from_iter(own.iter().map(|home| up.binary_search_by_key(&home.id, |it| it.id).is_err()));
             for number in (0..count).filter(|&number| are_homeless[number]) {
                 own[number] = up[number * homes * up.len() / count % up.len()];
             }

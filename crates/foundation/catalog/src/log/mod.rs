@@ -11,6 +11,7 @@ mod clock_errors;
 mod config;
 mod coverage;
 mod deleted_topics;
+mod detours;
 mod dictionaries;
 mod duplicates;
 mod erasure;
@@ -239,6 +240,7 @@ pub(crate) fn handle_event(catalog: &mut Catalog, event: Event, context: &Contex
             log.clock_ms = context.running_ms;
             log.groups.expire(log.clock_ms, log.policy.group_idle_ms);
             log.gather_leaders_if_calm();
+            log.end_detours();
             log.review_relays(sessions, plan.version);
             let held = catalog.held_offsets();
             catalog.log.empty_trash(&mut catalog.extents);

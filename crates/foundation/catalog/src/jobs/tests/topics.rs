@@ -134,3 +134,32 @@ fn after_a_restore_no_epoch_of_an_added_job_gains_or_loses_gaps_with_a_topic() {
     assert_eq!(rows(&fixture, epoch), "grown/0 older/0 readings/0");
     assert_eq!(rows(&fixture, epoch.next()), "grown/0 grown/1 newer/0 readings/0");
 }
+
+#[test]
+fn a_job_that_cannot_read_from_a_broker_moves_its_own_topics_from_there_for_a_while() {
+    let (mut fixture, operator) = newest_cluster();
+    // The fixture's brokers are of the first version.
+    fixture.catalog.plan.version = ClusterVersion::FIRST;
+    (0..3).for_each(|machine| _ = fixture.register(machine, machine, Role::Log, 0));
+    fixture.catalog.plan.version = ClusterVersion::NEWEST;
+    for name in ["own", "other"] {
+        fixture.execute(operator, CreateTopic { name: name.into(), partitions: 4, ..Default::default() }).unwrap();
+    }
+    let id = add(&mut fixture, "side", reading("own", &[])).unwrap();
+    let leaders = |fixture: &Fixture| {
+        let layout = Survey.answer(&fixture.catalog).0;
+        let of = |name: &str| layout.topics[name].ids().map(|id| layout.leaders()[id.0 as usize].unwrap().0).collect();
+        ["own", "other"].map::<_, BTreeSet<i32>>(of)
+    };
+    let before = leaders(&fixture);
+    assert_eq!(before, [[1, 2].into(), [1, 2].into()]);
+    for (machine, left) in [("0", [2, 3]), ("1", [1, 3])] {
+        let blame = crate::health::Quarantine { silent_broker: Some(machine.into()), ..Default::default() };
+        execute(&mut fixture, operator, id, blame);
+        assert_eq!(leaders(&fixture), [left.into(), before[1].clone()]);
+    }
+    assert!(fixture.catalog.sessions.iter().all(|it| !it.is_suspect));
+    fixture.catalog.pass_time_to(600_000);
+    fixture.change(Change::Tick);
+    assert_eq!(leaders(&fixture), before);
+}

@@ -71,7 +71,7 @@ impl Coordinator {
         let (machines, out) =
             choices.into_iter().find(|(_, out)| !new.is_empty() && out.len() <= everyone.len() / 2)?;
         let instead_of = blamed.keys().filter(|machine| !out.contains(*machine)).cloned().collect();
-        Some(Quarantine { machines: machines.clone(), instead_of })
+        Some(Quarantine { machines: machines.clone(), instead_of, silent_broker: None })
     }
 
     /// Carries out what [`Coordinator::find_culprits`] gave for `links`.

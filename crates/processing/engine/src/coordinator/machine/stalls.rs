@@ -195,12 +195,16 @@ impl Coordinator {
         }
         let cause = work.describe(link, wait.lasted);
         self.stalls.waits.retain(|(other, _), _| other.kind() != work.kind());
-        if let Some(quarantine) = quarantine {
+        if let Some(mut quarantine) = quarantine {
             if *work == Work::Computing && !self.is_any_kept_from_running(&links) {
                 return self.try_without(now, links.into_iter().flatten().collect(), cause);
             }
             if let Work::Read(..) = work {
                 faults::reached("partition-is-starved");
+                // If several brokers are silent, their readers are likelier to be at fault.
+                let servers = BTreeSet::from_iter(links.iter().map(|[_, server]| server));
+                let is_silent = |it: &&&String| servers.len() == 1 || quarantine.machines.contains(**it);
+                quarantine.silent_broker = servers.iter().find(is_silent).map(|&it| it.clone());
                 let tries = |work: Work| (work.clone(), self.stalls.tries.get(&work).unwrap_or(&0) + 1);
                 self.stalls.tries = works.into_iter().map(tries).collect();
             } else {

@@ -72,7 +72,7 @@ impl Harness {
                 Effect::Recover { after } => format!("recover after {after:?}"),
                 Effect::Complete(_, manifest) => format!("complete {}", manifest.epoch.0),
                 Effect::Enact(Enact { hands_over, .. }) => if *hands_over { "hand over" } else { "enact" }.to_owned(),
-                Effect::Quarantine(Quarantine { machines, instead_of }) => {
+                Effect::Quarantine(Quarantine { machines, instead_of, .. }) => {
                     let [machines, others] = [machines, instead_of].map(|it| Vec::from_iter(it.clone()).join(" "));
                     format!("leave out {machines}{}{others}", if others.is_empty() { "" } else { " instead of " })
                 }
