@@ -112,6 +112,20 @@ pub(crate) fn check_new_systems(plan: &Plan, old: &Config, new: &Config) -> Resu
     check_systems(new)
 }
 
+/// Fails if a job that had processes in the plan of a `backup` would have none in the `restored` one.
+pub(crate) fn check_placed(backup: &Plan, restored: &Plan) -> Result<()> {
+    let is_placed = |job: &PlannedJob| job.placed_workers() > 0;
+    for (id, job) in backup.jobs.iter().filter(|(_, job)| is_placed(job) && !matches!(job.phase, Phase::Draft { .. })) {
+        ensure!(
+            restored.jobs.get(id).is_some_and(is_placed),
+            "the machines have no ports for the job `{}`. Nothing was changed. Restore onto more machines, or raise \
+             their `most_workers`",
+            job.name
+        );
+    }
+    Ok(())
+}
+
 /// The added jobs, oldest first.
 pub async fn list(site: &Site) -> Result<Vec<JobStatus>> {
     if query(site, ReadPlan).await?.jobs.is_empty() {

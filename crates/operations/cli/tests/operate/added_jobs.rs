@@ -356,3 +356,16 @@ fn all_changes_of_a_job_can_be_read_though_its_epochs_begin_above_a_removed_jobs
     assert_eq!(site.ask("SELECT max(n) FROM big.totals_changes"), "10");
     site.answers(&format!("SELECT max(n) FROM big.totals_changes WHERE epoch > {last}"), "*ERROR*");
 }
+
+#[test]
+fn a_restore_onto_fewer_machines_has_ports_for_every_job() {
+    let mut site = shop();
+    // With these workers the jobs need more ports than one machine has by default.
+    site.run(
+        "weir job set --dir data big --workers 60 --interval 5s; add small big.sql --machines m3
+        weir backup --dir data --to backup; weir down --dir data; rm -r data
+        weir restore --dir data --from backup --machines 1; connect; sell 10",
+    );
+    site.answers("SELECT n FROM small.totals", "20");
+    assert!(!site.run("weir job list --dir data").contains("ports"));
+}

@@ -170,6 +170,7 @@ impl<'a> Filling<'a> {
             "the backup has several jobs, which need Weir's own log and ledger. Nothing was changed"
         );
         let (mut restore, mut founding) = found(&connections)?;
+        crate::added_jobs::check_placed(&backup.catalog().plan, restore.plan())?;
         let keeps_group = match systems.shared_group(&connections) {
             None => true,
             Some(Shared::WithOriginal(_)) => heir.replaces || restore.is_unrivalled(),

@@ -30,12 +30,18 @@ pub(super) fn take_folder(dir: &Path) -> Result<(PathBuf, fs::File)> {
 }
 
 /// A new cluster in `dir`, on ports that are free, and that none of the `avoided` machines has.
-pub(super) fn describe(dir: &Path, layout: &Layout, spread: Spread, avoided: &[Machine]) -> Result<Config> {
+pub(super) fn describe(
+    dir: &Path,
+    layout: &Layout,
+    spread: Spread,
+    avoided: &[Machine],
+    added_ports: u32,
+) -> Result<Config> {
     let hosts = vec![HOST.to_owned(); layout.machines.into()];
     let mut config = Config::spread(&hosts, layout.workers, spread, layout.settings.clone())?;
     config.connections = layout.connections.clone();
     for mut machine in std::mem::take(&mut config.machines) {
-        ports::assign(dir, &mut machine, &[&config.machines, avoided].concat())?;
+        ports::assign(dir, &mut machine, &[&config.machines, avoided].concat(), added_ports)?;
         config.machines.push(machine);
     }
     config.check_survival()?;

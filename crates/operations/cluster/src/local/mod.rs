@@ -115,7 +115,7 @@ impl LocalCluster {
         let (dir, _turn) = draft::take_folder(dir)?;
         // An empty cluster could be taken for the restored one.
         machine::refuse_unfinished(&dir)?;
-        let config = draft::describe(&dir, layout, spread, &[])?;
+        let config = draft::describe(&dir, layout, spread, &[], 0)?;
         let file = Config { settings: Settings::default(), connections: Connections::default(), ..config.clone() };
         draft::begin(&file, &dir)?;
         for machine in &config.machines {
@@ -201,7 +201,7 @@ impl LocalCluster {
     /// Gives a machine that is to be added its ports and, in a secured cluster, its certificate.
     pub fn equip(&self, machine: &mut Machine) -> Result<()> {
         // The file still names the machines that were removed, and one that returns has its ports from there.
-        ports::assign(&self.dir, machine, &[self.current_config().machines, self.file.machines.clone()].concat())?;
+        ports::assign(&self.dir, machine, &[self.current_config().machines, self.file.machines.clone()].concat(), 0)?;
         if self.config.security.is_some() {
             self.config.authority()?.issue_to_machine(&machine.name, &machine.certified_hosts())?;
         }

@@ -20,9 +20,10 @@ const BLOCK_PORTS: u32 = 64;
 const BLOCKS: Range<u32> = 160..1024;
 const OUTGOING_PORTS: &str = "/proc/sys/net/ipv4/ip_local_port_range";
 
-/// Gives `machine` ports that the `others` of the cluster in `dir` do not have, with room for twice its workers or more.
-pub(super) fn assign(dir: &Path, machine: &mut Machine, others: &[Machine]) -> Result<()> {
-    let count = (u32::from(Ports::FIXED) + 2 * u32::from(machine.workers)).next_multiple_of(BLOCK_PORTS);
+/// Gives `machine` ports that the `others` of the cluster in `dir` do not have, with room for twice its workers or more,
+/// and for so many processes of `added` jobs.
+pub(super) fn assign(dir: &Path, machine: &mut Machine, others: &[Machine], added: u32) -> Result<()> {
+    let count = (u32::from(Ports::FIXED) + 2 * u32::from(machine.workers.max(1)) + added).next_multiple_of(BLOCK_PORTS);
     machine.ports = Ports::starting_at(claim(dir, count, &others.iter().flat_map(blocks_of).collect())?);
     machine.most_workers.get_or_insert(count as u16 - Ports::FIXED);
     Ok(())

@@ -118,7 +118,8 @@ async fn make(
     };
     let is_secure = wanted.is_secure || wanted.credentials.is_some() || backup.circumstances().is_secured;
     let layout = Layout { machines, workers: wanted.workers.unwrap_or(workers), is_secure, ..Layout::default() };
-    let mut config = draft::describe(dir, &layout, Spread::default(), &original)?;
+    let added_ports = backup.catalog().plan.jobs.values().map(|job| u32::from(job.ports_on_each(machines))).sum();
+    let mut config = draft::describe(dir, &layout, Spread::default(), &original, added_ports)?;
     config.deploy_anew(backup);
     // Clients are led to the new cluster only if the original will not take writes again. They must not write to a rehearsal.
     let former = backup.circumstances().folder.as_ref().map(Path::new);
