@@ -23,6 +23,10 @@ The manual advises removing a job and adding it again. If the job was its topic'
 
 From cluster version 4 such a topic is *still strict*, until a broker sends `AllowRepeats` before it stores the first batch without sequence numbers. That batch waits for two more calls to the voters. A batch that an idempotent producer sends again in a new epoch ends it too, but only when the broker next reports its count.
 
+## The bucket's endpoint could never change
+
+Only the first job's state was checked against a new bucket, so a cluster with added jobs refused any, and counted the endpoint as part of it. Merely allowing the endpoint would have been wrong, since it may lead to a copy that lacks an added job's objects. From cluster version 4 each job that has objects is asked too, and the command that changes the settings is refused if any job has gained an object since.
+
 ## `weir_job_running`
 
 It was 1 while a view was catching up, though the manual says that it means that all views have answers. It is now 0 then.
@@ -31,4 +35,4 @@ It was 1 while a view was catching up, though the manual says that it means that
 
 The example of `weir new --sql` is refused beside billing, since both read a topic `prices`, with other records. Allowing repeats in the example would only have each job read the other's prices. Another name would break every program that follows the tutorial.
 
-**Tests.** `advice_about_an_added_job_names_it` and `a_job_that_was_its_topics_only_reader_can_be_added_again_unless_the_topic_has_taken_repeats_since` in `cli/tests/operate/added_jobs.rs`.
+**Tests.** `advice_about_an_added_job_names_it` and `a_job_that_was_its_topics_only_reader_can_be_added_again_unless_the_topic_has_taken_repeats_since` in `cli/tests/operate/added_jobs.rs`, and `a_cluster_with_an_added_job_reaches_its_bucket_by_another_endpoint` in `cli/tests/s3.rs`.

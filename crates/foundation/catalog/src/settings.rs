@@ -113,7 +113,7 @@ pub struct ChangeSettings {
     pub fits: Option<Generation>,
     /// If they may lead to a copy of a system, which gets no later epochs: the newest that it is known to have.
     pub copied: Option<Epoch>,
-    /// If they may lead to a copy of the bucket: the newest of the job's objects that it is known to have. Epochs tell
+    /// If they may lead to a copy of the bucket: the newest of the jobs' objects that it is known to have. Epochs tell
     /// nothing of that, since they go on while the bucket is away. It is new in cluster version 3.
     #[serde(default)]
     pub copied_object: Option<ExtentId>,
@@ -147,8 +147,10 @@ impl Command for ChangeSettings {
         let (changes_job, ends_waiting) = (from.restart_job_for(&to), from.awaits_import && !to.awaits_import);
         let job = &catalog.jobs.first().job;
         let copied_object = copied_object.filter(|_| catalog.plan.version >= ClusterVersion::THIRD);
+        let checked_jobs = if catalog.plan.version >= ClusterVersion::FOURTH { usize::MAX } else { 1 };
+        let newest_object = catalog.jobs.slots().take(checked_jobs).map(|slot| slot.job.newest_object()).max();
         let is_copy_behind = copied.zip(job.latest).is_some_and(|(copied, latest)| copied < latest.epoch)
-            || copied_object.is_some_and(|copied| copied < job.newest_object());
+            || copied_object.is_some_and(|copied| Some(copied) < newest_object);
         let drops_input =
             leaves_log && catalog.plan.version >= ClusterVersion::FOURTH && catalog.input_in_log().is_some();
         if catalog.plan.settings != Some(from)

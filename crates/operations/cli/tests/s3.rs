@@ -195,6 +195,20 @@ fn a_stand_in_checks_new_keys_though_the_old_ones_no_longer_work() {
 }
 
 #[test]
+fn a_cluster_with_an_added_job_reaches_its_bucket_by_another_endpoint() {
+    let server = S3Server::start();
+    let cluster = cluster(&server.section(), false);
+    cluster.up().unwrap();
+    let job = "CREATE SOURCE s (n int8) WITH (topic = 's'); CREATE MATERIALIZED VIEW v AS SELECT count(*) FROM s;";
+    std::fs::write(cluster.dir().join("side.sql"), job).unwrap();
+    succeed(cluster.dir(), "job add side --job side.sql --interval 500ms --dir .");
+    let endpoint = connections(&server.section()).s3.unwrap().endpoint.unwrap().replace("127.0.0.1", "localhost");
+    succeed(cluster.dir(), &format!("set s3.endpoint {endpoint} --dir ."));
+    succeed(cluster.dir(), "savepoint take --name side after --dir .");
+    fail(cluster.dir(), "set s3.prefix other --dir .", "remove the others first");
+}
+
+#[test]
 fn status_shows_an_outage_of_the_bucket_though_no_job_runs() {
     for (workers, awaits_import) in [(0, false), (1, true)] {
         let mut server = S3Server::start();

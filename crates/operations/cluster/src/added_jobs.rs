@@ -6,8 +6,9 @@ use std::time::Duration;
 use anyhow::{Context, Result, ensure};
 use serde::{Deserialize, Serialize};
 use weir_catalog::intents::Intent;
-use weir_catalog::jobs::{ChangeJob, DraftJob, JobId, JobSettings, ListJobs, Phase, Refusal, RemoveJob};
+use weir_catalog::jobs::{ChangeJob, DraftJob, JobId, JobSettings, ListJobs, Phase, PlannedJob, Refusal, RemoveJob};
 use weir_catalog::plan::{Plan, ReadPlan};
+use weir_engine::stored::Systems;
 use weir_runtime::version::ClusterVersion;
 
 use crate::job::{JobSite, Upgrade, Upgraded, query};
@@ -99,17 +100,37 @@ fn check_systems(config: &Config) -> Result<()> {
     Ok(())
 }
 
-/// Fails if the added jobs of `plan` could not go on from the `old` outside systems to the `new`.
-pub(crate) fn check_new_systems(plan: &Plan, old: &Config, new: &Config) -> Result<()> {
+/// Fails if the added jobs of `plan` could not go on from the `old` outside systems to the `new`, which are those of `shared`.
+pub(crate) async fn check_new_systems(
+    site: &Site,
+    plan: &Plan,
+    [old, new]: [&Config; 2],
+    shared: &weir_catalog::settings::Settings,
+) -> Result<()> {
     if plan.jobs.is_empty() {
         return Ok(());
     }
-    let folder = |config: &Config| config.connections.s3.clone().map(|it| (it.endpoint, it.bucket, it.prefix));
+    check_systems(new)?;
+    let folder = |config: &Config| config.connections.s3.clone().map(|it| (it.endpoint, (it.bucket, it.prefix)));
+    let Some(old) = folder(old).filter(|old| Some(old) != folder(new).as_ref()) else { return Ok(()) };
     ensure!(
-        folder(old).is_none_or(|old| Some(old) == folder(new)),
+        folder(new).is_some_and(|new| new.1 == old.1),
         "only the first job can be checked against another bucket: remove the others first, or restore a backup there"
     );
-    check_systems(new)
+    ensure!(
+        plan.version >= ClusterVersion::FOURTH,
+        "with added jobs, another endpoint needs `weir raise-version` first"
+    );
+    let checks = plan.jobs.iter().map(async |(&id, PlannedJob { name, settings, .. })| {
+        // A job without objects is not asked, so its program need not work.
+        if site.job(id).query(weir_catalog::job::JobState).await?.newest_object().is_object() {
+            let systems = Systems { bucket: true, ..Systems::default() };
+            let check = crate::job::check_systems(site.job(id), None, shared, systems, settings.workers.into());
+            check.await.with_context(|| format!("the job `{name}` could not go on there"))?;
+        }
+        Ok(())
+    });
+    futures::future::try_join_all(checks).await.map(drop)
 }
 
 /// Fails if a job that had processes in the plan of a `backup` would have none in the `restored` one.

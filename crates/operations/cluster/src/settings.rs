@@ -101,7 +101,8 @@ pub async fn set(site: &Site, intent: Option<Intent>, request: Set) -> Result<Ch
             Ok(edited.settings.to_catalog(&edited.connections))
         };
         let check = async |shared: &settings::Settings, systems| {
-            crate::added_jobs::check_new_systems(&meta.query(ReadPlan).await, &config, &under(shared))?;
+            crate::added_jobs::check_new_systems(site, &meta.query(ReadPlan).await, [&config, &under(shared)], shared)
+                .await?;
             check_log(site, meta, shared).await?;
             check_systems(site.job(JobId::FIRST), checker.as_deref(), shared, systems, config.workers()).await
         };

@@ -40,6 +40,14 @@ pub(crate) enum Hello {
     },
 }
 
+impl Hello {
+    /// The payload of a peer's. Jobs take over each other's ports, and count their generations apart.
+    pub fn job_of(meta: &weir_meta::Meta) -> bytes::Bytes {
+        Vec::from_iter(Some(meta.job()).filter(|it| !it.is_first()).into_iter().flat_map(|it| it.0.to_le_bytes()))
+            .into()
+    }
+}
+
 /// From the coordinator to a worker.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) enum Order {

@@ -2,7 +2,7 @@
 
 use anyhow::{Context, Result, bail};
 use weir_catalog::Catalog;
-use weir_catalog::extents::LastObject;
+use weir_catalog::extents::{ExtentId, LastObject};
 use weir_catalog::incarnations::LogGap;
 use weir_catalog::job::{
     Course, Epoch, Generation, JobState, KeepLatestCheckpoint, LatestCheckpoint, ListSavepoints, Program,
@@ -98,7 +98,7 @@ pub async fn change_settings(
         }
         let mut copied_object = None;
         if systems.bucket {
-            let (named, newest) = (meta.query(LastObject).await, meta.query(JobState).await.newest_object());
+            let (named, newest) = (meta.query(LastObject).await, newest_object(meta).await);
             // Likewise, no copy has an object that was named after this began.
             copied_object = (newest <= *first_named.get_or_insert(named)).then_some(newest);
         }
@@ -120,6 +120,16 @@ pub async fn change_settings(
         }
     }
     Err(settings::Refusal::Overtaken.into())
+}
+
+/// The highest that any job's checkpoints need.
+async fn newest_object(meta: &Meta) -> ExtentId {
+    let mut newest = meta.query(JobState).await.newest_object();
+    for id in meta.query(ReadPlan).await.jobs.into_keys() {
+        let job = meta.in_job(id, async |meta| meta.query(JobState).await).await;
+        newest = job.map_or(newest, |job| job.newest_object().max(newest));
+    }
+    newest
 }
 
 /// Asks for a savepoint, and waits for a checkpoint that has all input so far.

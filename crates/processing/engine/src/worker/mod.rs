@@ -115,7 +115,9 @@ impl Worker {
                 }
                 self.stop_if(|it| it.coordinator.ptr_eq(&Rc::downgrade(&sender)));
             }
-            Ok(Ok((Hello::Peer { generation, from }, _))) if generation >= self.newest.get() => {
+            Ok(Ok((Hello::Peer { generation, from }, job)))
+                if generation >= self.newest.get() && job == Hello::job_of(meta) =>
+            {
                 self.switchboard.offer(generation, from, (sender, receiver));
             }
             _ => {}

@@ -168,7 +168,10 @@ async fn dial(
     let Environment { host, meta, .. } = environment;
     let mut greet = pin!(async {
         let (sender, mut receiver) = link::connect(host, meta.realm(), address).await?;
-        sender.send(&Hello::Peer { generation: deployment.generation, from: deployment.index });
+        sender.send_with(
+            &Hello::Peer { generation: deployment.generation, from: deployment.index },
+            vec![Hello::job_of(meta)],
+        );
         receiver.receive::<PeerMessage>().await?;
         Ok((sender, receiver))
     });
