@@ -16,8 +16,6 @@ use weir_simulator::{DiskFaults, Limp, Machine, MachineImage, NetworkFaults, Pro
 use crate::ailment::Baseline;
 use crate::{Ailment, Cluster, Hindrance, mangle};
 
-/// Reached whenever a storm leaves a disk little or no room.
-pub(crate) const FILLS_A_DISK: &str = "storm-fills-a-disk";
 const SECOND: Duration = Duration::from_secs(1);
 
 /// Harms a process, or its machine, or everything.
@@ -194,7 +192,7 @@ impl Storm {
                 5 => simulation.partition(std::slice::from_ref(machine)),
                 6 => others().for_each(|other| simulation.cut_one_way(machine, &other)),
                 7 => others().for_each(|other| simulation.cut_one_way(&other, machine)),
-                8 => sicken(full_at(0)),
+                8 => sicken(DiskFaults { capacity: Some(0), ..DiskFaults::default() }),
                 9 => sicken(DiskFaults { errors: 1.0, ..DiskFaults::default() }),
                 _ => sicken(DiskFaults { delay: SECOND * 100, ..DiskFaults::default() }),
             }
@@ -335,7 +333,7 @@ impl Storm {
         let faults = match simulation.number(0..=2) {
             0 => DiskFaults { delay: Duration::from_millis(simulation.pick(&[50, 500, 5000])), ..sound },
             1 => DiskFaults { errors: simulation.pick(&[0.05, 0.3, 1.0]), ..sound },
-            _ => full_at(simulation.number(0..=100_000)),
+            _ => DiskFaults { capacity: Some(simulation.number(0..=100_000)), ..sound },
         };
         tracing::info!("the disks of {} sicken: {faults:?}", victim.machine().name());
         victim.machine().set_disk_faults(faults);
@@ -400,9 +398,4 @@ impl Storm {
 /// A name that is damaged twice cannot be given back, and a store leaves such a file alone.
 fn is_sound_name_of_store(name: &str) -> bool {
     weir_store::copy_of_file(name).is_some() || weir_meta::CheckedNames::BOOKMARKS.stem(name).is_some()
-}
-
-fn full_at(bytes: u64) -> DiskFaults {
-    reached(FILLS_A_DISK);
-    DiskFaults { capacity: Some(bytes), ..DiskFaults::default() }
 }

@@ -205,6 +205,9 @@ fn a_member_that_joins_again_is_sent_to_the_first_record() {
             make_again_with(&world, records).await;
             assert_eq!(committed(&world).await, None);
         }
+        // A group that had never had an offset would be forgotten by now.
+        simulation.set_time_limit(seconds(4 * 3600));
+        simulation.sleep(seconds(3 * 3600 + 600)).await;
         let member = join().await;
         assert_eq!(committed(&world).await, Some(9), "it skips records");
         assert_eq!(answer(&mut world.connect_to_coordinator(GROUP).await, &commit_as(&member, 11)).await, None);

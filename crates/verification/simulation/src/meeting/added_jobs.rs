@@ -30,8 +30,6 @@ pub struct Added {
     present: Option<(JobId, Number)>,
     /// Whether that has had a budget that it may outgrow.
     may_stop: bool,
-    /// Whether it was there in a storm that filled a disk. It stops if it keeps more than is then left for input.
-    has_met_full_disk: bool,
     /// The newest that was read, of this job or an earlier one.
     epoch: Epoch,
 }
@@ -66,23 +64,16 @@ impl World {
         }
     }
 
-    pub(super) fn note_full_disk(&self) {
-        self.model.borrow_mut().jobs.values_mut().for_each(|added| added.has_met_full_disk = true);
-    }
-
     /// Demands that just the model's jobs exist, that each covers its input unless it cannot, and that all were right.
     pub(super) async fn check_jobs(&self) {
-        let has_any_stopped = self.simulation.times_reached("job-outgrows-its-budget") > 0;
         for name in NAMES {
-            let (Added { present, may_stop, has_met_full_disk, .. }, sent) =
-                (self.added(name), self.model.borrow().acknowledged());
+            let (Added { present, may_stop, .. }, sent) = (self.added(name), self.model.borrow().acknowledged());
             assert_eq!(self.listed(name).await.map(|job| job.id), present.map(|(id, _)| id), "the job `{name}`");
             while let Some(ListedJob { id, planned, .. }) = self.listed(name).await {
                 let Some(offsets) = self.read_job(name).await else { continue };
                 let has = |role| planned.processes().iter().any(|process| process.role == role);
                 if let Phase::Stopped { cause } = &planned.phase {
-                    let had_no_room = has_met_full_disk && cause.ends_with("that the disks had left for input");
-                    assert!(may_stop || had_no_room, "`{name}` has stopped, since {cause}");
+                    assert!(may_stop, "`{name}` has stopped, since {cause}");
                     let held = self.cluster.query(ListGroups { from: id.hold(), most: 1 }).await;
                     assert!(!held.contains(&id.hold()), "a stopped job holds records");
                     break;
@@ -91,8 +82,7 @@ impl World {
                 } else if !offsets.is_empty() && covers(&offsets, &sent) {
                     reached("added-job-covers-its-input");
                     break;
-                } else if (may_stop || has_met_full_disk && has_any_stopped) && self.has_expired_beyond(&offsets).await
-                {
+                } else if may_stop && self.has_expired_beyond(&offsets).await {
                     reached("resumed-job-has-lost-records");
                     break;
                 }
@@ -113,7 +103,7 @@ impl World {
         let present = self.listed(name).await.map(|job| (job.id, self.last_number.get()));
         let mut model = self.model.borrow_mut();
         let added = model.jobs.entry(name).or_default();
-        *added = Added { present, epoch: added.epoch, ..Added::default() };
+        (added.present, added.may_stop) = (present, false);
         reached(if added.epoch > Epoch(0) { "job-is-added-again" } else { "job-is-added" });
     }
 

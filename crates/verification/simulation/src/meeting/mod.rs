@@ -32,7 +32,7 @@ use self::backups::{Backup, Origin};
 use self::floors::Remainder;
 use self::model::{Memory, Model, Number, Sighting};
 use crate::backups::Vault;
-use crate::storm::{FILLS_A_DISK, Storm};
+use crate::storm::Storm;
 use crate::{Cluster, Operator, Shape, SimulatedBucket};
 
 const SECOND: Duration = Duration::from_secs(1);
@@ -185,7 +185,7 @@ impl World {
     /// Has some of the actors work for as long as `storm` lasts, and waits until they have ended their last operations.
     async fn operate(&self, storm: impl Future<Output = ()>, is_backed_up: bool) {
         let (simulation, is_over) = (&self.simulation, &Cell::new(false));
-        let (operator, filled) = (Operator::new(simulation, &self.cluster), simulation.times_reached(FILLS_A_DISK));
+        let operator = Operator::new(simulation, &self.cluster);
         let vault = is_backed_up.then(|| self.vault());
         let mut actors = vec![
             Actor::Epochs,
@@ -213,9 +213,6 @@ impl World {
             is_over.set(true);
         };
         simulation.within(EVENTUALLY, "the operations to end", join(rage, work)).await;
-        if simulation.times_reached(FILLS_A_DISK) > filled {
-            self.note_full_disk();
-        }
         operator.expect_done().await;
     }
 
