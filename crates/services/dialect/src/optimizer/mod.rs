@@ -6,6 +6,7 @@
 mod columns;
 mod conditions;
 mod counts;
+mod equalities;
 mod keys;
 mod late;
 mod opaque;
@@ -22,7 +23,6 @@ use datafusion::logical_expr::utils::split_conjunction_owned;
 use datafusion::logical_expr::{BinaryExpr, Case, Expr, Join, LogicalPlan, Operator, lit};
 use datafusion::optimizer::eliminate_cross_join::EliminateCrossJoin;
 use datafusion::optimizer::eliminate_limit::EliminateLimit;
-use datafusion::optimizer::extract_equijoin_predicate::ExtractEquijoinPredicate;
 use datafusion::optimizer::push_down_limit::PushDownLimit;
 use datafusion::optimizer::{ApplyOrder, OptimizerConfig, OptimizerRule};
 use datafusion::physical_optimizer::PhysicalOptimizerRule;
@@ -38,6 +38,7 @@ use datafusion::prelude::SessionConfig;
 use self::columns::PruneColumns;
 use self::conditions::PushConditions;
 use self::counts::UseKnownCounts;
+use self::equalities::FindKeys;
 use self::keys::{DivideByKeys, SortOnDisk};
 use self::late::ComputeLate;
 use self::opaque::HideFacts;
@@ -83,13 +84,13 @@ type Rule = Arc<dyn OptimizerRule + Send + Sync>;
 
 fn logical_rules(last: Vec<Rule>) -> Vec<Rule> {
     let first: Vec<Rule> = vec![
-        Arc::new(ExtractEquijoinPredicate::new()),
+        Arc::new(FindKeys),
         Arc::new(EliminateCrossJoin::new()),
         // A sort that is to keep no rows would panic.
         Arc::new(EliminateLimit::new()),
         Arc::new(PushDownLimit::new()),
         Arc::new(PushConditions),
-        Arc::new(ExtractEquijoinPredicate::new()),
+        Arc::new(FindKeys),
     ];
     [first, last].concat()
 }

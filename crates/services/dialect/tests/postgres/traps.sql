@@ -890,3 +890,11 @@ SELECT count(*) FROM a x JOIN a y ON x.id + 1 = y.id + 2 AND x.k + 0 = y.k + 0 J
 SELECT id FROM a WHERE EXISTS (SELECT 1 FROM c WHERE c.k = a.k AND c.n > a.f)
 SELECT id, (SELECT max(c.s || a.f::text) FROM c WHERE c.k > a.f) FROM a
 SELECT id, CASE WHEN id < 6 THEN (SELECT max(c.s || r::text || f::text) FROM c) END FROM (SELECT id, f, -f::real AS r FROM a) q
+
+-- An equality does not match NULLs, though another key of its join does
+SELECT x.id, y.id FROM a x LEFT JOIN a y ON x.id IS NOT DISTINCT FROM y.id WHERE x.k = y.k
+SELECT x.id, y.id FROM a x RIGHT JOIN a y ON x.id IS NOT DISTINCT FROM y.id WHERE x.s = y.s AND y.k = x.k
+SELECT x.id, y.id FROM a x FULL JOIN a y ON x.id IS NOT DISTINCT FROM y.id WHERE x.k = y.k
+SELECT x.id, y.id, z.id FROM a x JOIN a y ON x.k IS NOT DISTINCT FROM y.k JOIN a z ON z.k = y.k
+SELECT x.id, y.id, z.id FROM a x JOIN a y ON x.k = y.k JOIN a z ON z.s IS NOT DISTINCT FROM y.s
+SELECT id FROM a x WHERE k = (SELECT max(k) FROM a y WHERE y.id BETWEEN x.id AND x.id)
