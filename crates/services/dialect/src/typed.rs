@@ -17,7 +17,7 @@ use crate::numeric::Numeric;
 use crate::numeric::fixed::{self, Fixed};
 use crate::resolve::common_type;
 use crate::signatures::{Coercion, Form, Implementation, Signature, Signatures};
-use crate::time::in_session_zone;
+use crate::time::{in_session_zone, without_offset};
 use crate::type_name::TypeName;
 use crate::types::{Declared, Type};
 
@@ -171,7 +171,8 @@ impl Typed {
         if let Some(inferred) = &self.inferred {
             inferred.set(inferred.get().or(Some(target)));
         }
-        let read = Self::new(self.expr, DataType::Utf8).cast(target)?;
+        let clock = self.text().filter(|_| target == Type::Time).and_then(without_offset).map(lit);
+        let read = Self::new(clock.unwrap_or(self.expr), DataType::Utf8).cast(target)?;
         read.check_constant()?;
         Ok(read)
     }

@@ -30,6 +30,27 @@ fn a_row_that_fails_hides_its_views_until_it_is_corrected() {
 }
 
 #[test]
+fn an_equality_matches_no_nulls_though_another_key_of_its_join_does() {
+    let postgres = Postgres::start();
+    let mut pair = postgres.pair(&[
+        "SELECT a.id FROM a LEFT JOIN b ON a.id IS NOT DISTINCT FROM b.id WHERE a.k = b.k",
+        "SELECT a.id FROM a FULL JOIN b ON a.t IS NOT DISTINCT FROM b.t WHERE a.k = b.k",
+        "SELECT id FROM a WHERE k = (SELECT max(k) FROM b WHERE b.id <= a.id)",
+    ]);
+    assert_eq!(pair.put("a", "1").put("b", "1").put("a", "2, 7").put("b", "2, 7").check(), 3);
+    assert_eq!(pair.put("a", "2").put("b", "2").check(), 0);
+}
+
+#[test]
+fn a_constant_time_may_have_an_offset() {
+    let postgres = Postgres::start();
+    let mut pair = postgres.pair(&[
+        "SELECT '09:30:00+02'::time AS a, time '1:30 pm -08:00' AS b FROM a WHERE '09:30'::time = '09:30:00+00'",
+    ]);
+    assert_eq!(pair.put("a", "1").check(), 1);
+}
+
+#[test]
 fn a_sum_has_the_scale_of_the_values_that_are_left() {
     let postgres = Postgres::start();
     let mut pair = postgres.pair(&["SELECT sum(m) AS a, avg(m) AS b, avg(n) AS c, sum(0.908 * n) AS d, avg(k) FROM a"]);

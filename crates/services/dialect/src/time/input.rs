@@ -33,6 +33,16 @@ impl Time {
     }
 }
 
+/// The time of day in a `text` such as `09:30:00+01`, whose offset PostgreSQL ignores.
+///
+/// Only constants and parameters may have one. Stored views have counted the failure of such a row's cast.
+pub(crate) fn without_offset(text: &str) -> Option<&str> {
+    static FORM: LazyLock<Regex> = LazyLock::new(|| form(&format!("{CLOCK}{ZONE}")));
+    let text = trim(text)?;
+    let parts = FORM.captures(text)?;
+    read_zone(&parts, 6).and(parts.get(6)).map(|sign| &text[..sign.start()])
+}
+
 impl Timestamp {
     /// Reads a date, and perhaps a time. A zone may follow, and is ignored.
     pub fn parse(text: &str) -> Result<Timestamp> {

@@ -13,6 +13,7 @@ use std::fmt::Display;
 
 use regex::{Captures, Regex};
 
+pub(crate) use self::input::without_offset;
 pub(crate) use self::session::{ZoneTest, in_session_zone};
 use self::template::Subject;
 use self::unit::{Field, Unit};
