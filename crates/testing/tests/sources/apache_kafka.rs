@@ -67,6 +67,36 @@ fn a_job_goes_on_though_it_was_down_until_other_groups_expired() {
     });
 }
 
+#[test]
+fn a_time_is_found_at_a_committed_record() {
+    let broker = Broker::start();
+    let (java, kafka) = (broker.java_client(), Kafka::at(broker.address.clone()));
+    on_real_host(async |host| {
+        let story = async {
+            java.run(
+                "create timed 3; begin early; send early timed 0 1; begin slow; send slow timed 2 1; send - timed 2 2",
+            );
+            let time_ms = host.wall_clock_ms() + 1;
+            while host.wall_clock_ms() < time_ms {
+                host.sleep(PAUSE).await;
+            }
+            // After the time come a marker, an aborted record, and a record behind a transaction that is still open.
+            java.run(&format!(
+                "commit early; begin early; send early timed 0 2; send early timed 1 {ABORTED}; abort early"
+            ));
+            java.run("begin early; send early timed 0 3; send early timed 1 1; commit early; send - timed 2 3");
+            let topic = Topic::outside(&host, &kafka, "timed", decode);
+            let commit = async {
+                host.sleep(10 * PAUSE).await;
+                java.run("commit slow");
+            };
+            let (found, ()) = futures::join!(topic.offsets_at(time_ms), commit);
+            assert_eq!(found.unwrap(), [(0, 4), (1, 2), (2, 2)].into());
+        };
+        host.timeout(Duration::from_secs(600), story).await.unwrap();
+    });
+}
+
 /// All that a new job would read now.
 pub async fn read_all(host: &Host, kafka: &Kafka, name: &str) -> anyhow::Result<Vec<u64>> {
     let topic = Topic::outside(host, kafka, name, decode);

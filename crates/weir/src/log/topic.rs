@@ -8,14 +8,16 @@ use std::time::Duration;
 
 use anyhow::{Context, bail};
 use async_trait::async_trait;
+use futures::{StreamExt, TryStreamExt, stream};
 use weir_catalog::log::{ExpiredPeaks, Survey, check_topic_name};
 use weir_engine::Environment;
 use weir_engine::{Edition, Partitions};
-use weir_kafka::{Client, Error, Metadata, OutsideKafka, Position, TopicId, TopicPartition};
+use weir_kafka::{BatchReader, Client, Consumer, Error, Metadata, OutsideKafka, Position, TopicId, TopicPartition};
 use weir_meta::Meta;
 use weir_runtime::{Address, Host};
 
 use super::Record;
+use super::census::PARTITIONS_AT_ONCE;
 use super::gaps::Gaps;
 
 /// For how long an outside cluster may give no answer before the job says so. It keeps trying afterwards.
@@ -175,14 +177,43 @@ impl<Decode> Topic<Decode> {
         self.list(&self.beginnings().await?, Position::AfterExpired).await
     }
 
-    /// In each partition, the offset of the first record whose timestamp is at least `time_ms`, or else the end.
+    /// In each partition, the offset of the first committed record whose timestamp is at least `time_ms`, or else the end.
     #[doc(hidden)]
     pub async fn offsets_at(&self, time_ms: i64) -> anyhow::Result<BTreeMap<u32, i64>> {
         // Asking for the ends first passes no record that comes in between.
         let mut offsets = self.list(&self.beginnings().await?, Position::Latest).await?;
         let found = self.list(&offsets, Position::Timestamp(time_ms)).await?;
         offsets.extend(found.into_iter().filter(|(_, offset)| *offset >= 0));
-        Ok(offsets)
+        if self.is_built_in() {
+            return Ok(offsets);
+        }
+        // Apache Kafka's search stops at an open transaction, and also finds markers and aborted records. So it only tells
+        // where to begin to read.
+        let ends = self.list(&offsets, Position::End).await?;
+        let searches = stream::iter(offsets)
+            .map(async |(number, from)| Ok((number, self.read_until(time_ms, number, from..ends[&number]).await?)));
+        searches.buffer_unordered(PARTITIONS_AT_ONCE).try_collect().await
+    }
+
+    /// The first of these `offsets` with a committed record whose timestamp is at least `time_ms`, or else their end.
+    /// It waits for transactions that are open before that.
+    async fn read_until(&self, time_ms: i64, partition: u32, offsets: Range<i64>) -> anyhow::Result<i64> {
+        let (mut next, mut reader) = (offsets.start, BatchReader::default());
+        let mut consumer =
+            Consumer::new(&self.client, self.consumer_settings(), self.locate(&[(partition, next)].into()));
+        while next < offsets.end {
+            let fetched = consumer.next().await?;
+            for batch in &fetched.batches {
+                for record in reader.records(batch, fetched.from_offset)? {
+                    let weir_kafka::Record { offset, timestamp, .. } = record?;
+                    if timestamp >= time_ms {
+                        return Ok(offset.min(offsets.end));
+                    }
+                }
+            }
+            next = fetched.next_offset;
+        }
+        Ok(offsets.end.max(offsets.start))
     }
 
     /// For some partitions of Weir's own log, a timestamp that none of their expired records was above.
