@@ -10,6 +10,7 @@ use crate::plan::{Node, Plan, Relation, RelationKind, Source, Start, Watermark};
 
 const LONGEST_NAME: usize = 60;
 const NEVER_DELETED: &str = "Its source never deletes a record, and no watermark closes this key";
+const SINK_KEEPS: &str = "It needs them to send only the difference after an upgrade, so no watermark frees them";
 
 /// What is said of one node.
 #[derive(Clone, Default)]
@@ -87,12 +88,14 @@ impl Plan {
                 start.iter().for_each(|it| _ = writeln!(text, "       has {name} only from {}", it.option().1));
             }
             for sink in self.sinks.iter().filter(|sink| sink.view == view.name) {
-                _ = writeln!(
-                    text,
-                    "       the sink {} writes its changes to the topic {}",
-                    quote_identifier(&sink.name),
-                    sink.topic
-                );
+                let own = quote_identifier(&sink.name);
+                _ = writeln!(text, "       the sink {own} writes its changes to the topic {}", sink.topic);
+                if let Some(growth) = &described[view.node].growth {
+                    _ = writeln!(
+                        unbounded,
+                        "  the sink {own} keeps each row of {name}, which grows with {growth}. {SINK_KEEPS}."
+                    );
+                }
             }
         }
         text += if unbounded.is_empty() {

@@ -26,8 +26,11 @@ impl Frontiers {
                 columns.map(|column| (column == watermark.column).then(|| Frontier(vec![term()]))).collect()
             }
             Operator::Filter(_) | Operator::Inherited(_) => inputs[0].0.clone(),
-            // What it still holds back is below none of them.
-            Operator::Gate(_) if !node.deadlines.iter().any(Deadline::reads_now) => inputs[0].0.clone(),
+            // What it still holds back is below none of its deadlines, but may be below any other frontier.
+            Operator::Gate(_) if !node.deadlines.iter().any(Deadline::reads_now) => {
+                let is_timed = |column: &usize| node.deadlines.iter().any(|it| it.value.as_column() == Some(*column));
+                columns.map(|column| inputs[0].0[column].clone().filter(|_| is_timed(&column))).collect()
+            }
             Operator::Project(values) => values.iter().map(|value| inputs[0].of_value(value)).collect(),
             Operator::Union => columns.map(|column| least(inputs.iter().map(|it| it.0[column].clone()))).collect(),
             Operator::Aggregate(aggregate) => aggregate.keys().iter().map(|key| inputs[0].of_value(key)).collect(),

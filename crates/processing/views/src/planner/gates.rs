@@ -1,5 +1,6 @@
 //! Conditions on a clock: `EMIT ON WINDOW CLOSE`, and comparisons with `now()`.
 
+use std::collections::BTreeSet;
 use std::slice::from_ref;
 
 use datafusion::common::DFSchema;
@@ -7,23 +8,46 @@ use datafusion::common::tree_node::{Transformed, TreeNode};
 use datafusion::logical_expr::{BinaryExpr, Expr, Operator as Comparison};
 use weir_dialect::{Formula, NOW, Result, SqlError, Type};
 
+use super::graph::Graph;
 use super::query::{Rows, formulas, types_of, with_column};
 use super::{Planner, refuse};
 use crate::clocks::{Clock, Deadline, Frontier};
 use crate::operators::{Gate, Operator};
+use crate::plan::fingerprint;
+
+const WINDOW_BOUNDS: [&str; 3] = ["window_start", "window_end", "window_time"];
 
 impl Planner<'_> {
-    /// The rows of `node` that are final.
-    pub(super) fn closed(&mut self, node: usize) -> Result<usize> {
+    /// The rows of `node` that are final, and whose window is closed if they show one. Its columns have these `names`.
+    pub(super) fn closed(&mut self, node: usize, names: &[String]) -> Result<usize> {
         let types = self.graph.plan.nodes[node].types.clone();
-        let deadlines = self.graph.frontiers[node].deadlines(&types);
+        let deadlines = of_window(self.graph.frontiers[node].deadlines(&types), names);
         if deadlines.is_empty() {
             return Err(refuse(
                 "EMIT ON WINDOW CLOSE without a column that says when a row is final",
                 "Select window_start or window_end, give each of its sources a WATERMARK, and group and join by the window",
             ));
         }
-        self.graph.add_with(Operator::Gate(Gate::Opens), &[node], types, deadlines)
+        let Some((input, values, deadlines)) = self.before_values(node, &deadlines) else {
+            return self.graph.add_with(Operator::Gate(Gate::Opens), &[node], types, deadlines);
+        };
+        let types = self.graph.plan.nodes[input].types.clone();
+        let gate = self.graph.add_with(Operator::Gate(Gate::Opens), &[input], types, deadlines)?;
+        self.graph.project(gate, values)
+    }
+
+    /// If `node` computes values that a lazy plan can leave until a row is final: its input, those values, and the
+    /// `deadlines` in terms of that input. A value that fails for an open window then does not fail the view.
+    fn before_values(&self, node: usize, deadlines: &[Deadline]) -> Option<(usize, Vec<Formula>, Vec<Deadline>)> {
+        let Graph { plan, fences, .. } = &self.graph;
+        let Operator::Project(values) = &*plan.nodes[node].operator else { return None };
+        let is_own = !fences.contains(&node) && plan.relations.iter().all(|it| it.node != node);
+        (self.is_lazy && is_own && values.iter().any(|it| it.as_column().is_none())).then_some(())?;
+        let moved = |it: &Deadline| {
+            let value = it.value.over(values).ok().filter(|value| value.as_column().is_some())?;
+            Some(Deadline { value, ..it.clone() })
+        };
+        Some((plan.nodes[node].inputs[0], values.clone(), deadlines.iter().map(moved).collect::<Option<_>>()?))
     }
 
     /// The rows that meet a `condition` which [`has_now`], with more columns.
@@ -61,6 +85,22 @@ impl Planner<'_> {
         }
         Ok(rows)
     }
+}
+
+/// Those `deadlines` of a view's columns that cannot pass while its window is open, since they follow from the window's start.
+///
+/// The window is the one that a column is named after, or else the outermost. A view without one keeps all deadlines.
+fn of_window(mut deadlines: Vec<Deadline>, names: &[String]) -> Vec<Deadline> {
+    let bins = |it: &Deadline| {
+        let terms = it.frontier.0.iter();
+        BTreeSet::from_iter(
+            terms.flat_map(|(clock, rising)| rising.bins().into_iter().map(move |bin| fingerprint(&(clock, bin)))),
+        )
+    };
+    let is_named = |it: &Deadline| it.value.as_column().is_some_and(|column| WINDOW_BOUNDS.contains(&&*names[column]));
+    let window = deadlines.iter().max_by_key(|it| (is_named(it), bins(it).len())).map(bins).unwrap_or_default();
+    deadlines.retain(|it| bins(it).is_superset(&window));
+    deadlines
 }
 
 pub(super) fn has_now(expression: &Expr) -> bool {

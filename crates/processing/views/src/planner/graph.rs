@@ -68,7 +68,7 @@ impl Graph {
         self.insert(Node { id, owner, inputs: inputs.into(), types, operator, deadlines })
     }
 
-    fn frontiers_of(&self, nodes: &[usize]) -> Vec<&Frontiers> {
+    pub fn frontiers_of(&self, nodes: &[usize]) -> Vec<&Frontiers> {
         nodes.iter().map(|&node| &self.frontiers[node]).collect()
     }
 

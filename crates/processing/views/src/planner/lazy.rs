@@ -36,7 +36,7 @@ impl Planner<'_> {
     pub(super) fn lazy_plan(&mut self, view: &View, eager: usize) -> usize {
         self.is_lazy = true;
         let lazy = self.expanded(&view.query).and_then(|plan| self.query(&plan));
-        let lazy = lazy.and_then(|node| if view.is_closed { self.closed(node) } else { Ok(node) });
+        let lazy = lazy.and_then(|node| if view.is_closed { self.closed(node, &view.columns) } else { Ok(node) });
         self.is_lazy = false;
         // Some queries are accepted only apart, such as a `LIMIT` and the sorted view that it reads.
         let nodes = &self.graph.plan.nodes;

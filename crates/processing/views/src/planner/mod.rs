@@ -8,6 +8,7 @@ mod gates;
 mod graph;
 mod indexes;
 mod inherited;
+mod joins;
 mod lazy;
 mod query;
 mod source;
@@ -87,7 +88,16 @@ impl Plan {
         Self::after_all(std::slice::from_ref(earlier), text)
     }
 
-    /// The same, where the `earlier` job's own plan is followed by those that it keeps in reserve.
+    /// Its views that keep the nodes of an earlier release, though this one plans their `text` otherwise.
+    pub fn outdated_views(&self, text: &str) -> BTreeSet<String> {
+        let Ok(fresh) = Plan::new(text) else { return BTreeSet::new() };
+        let id_in = |plan: &Plan, name: &str| plan.relation(name).map(|it| plan.nodes[it.node].id);
+        let views = self.relations.iter().filter(|it| !matches!(it.kind, RelationKind::Source { .. }));
+        let differs = |name: &String| id_in(&fresh, name).is_some_and(|id| Some(id) != id_in(self, name));
+        views.map(|it| it.name.clone()).filter(differs).collect()
+    }
+
+    /// The same as [`Plan::after`], where the `earlier` job's own plan is followed by those that it keeps in reserve.
     ///
     /// All other statements get the nodes that they would have in a first job.
     pub fn after_all(earlier: &[Plan], text: &str) -> Result<Plan> {
@@ -174,7 +184,7 @@ impl Planner<'_> {
         names.iter_mut().zip(&view.columns).for_each(|(name, column)| *name = folded(&column.name));
         self.read_names.clear();
         let node = self.query(&plan)?;
-        let node = if is_closed { self.closed(node)? } else { node };
+        let node = if is_closed { self.closed(node, &names)? } else { node };
         let kind = if view.materialized { RelationKind::MaterializedView } else { RelationKind::View };
         let reads = std::mem::take(&mut self.read_names);
         let is_expanded = !view.materialized && !self.indexed.contains(&self.graph.owner) && self.may_fail(&plan)?;

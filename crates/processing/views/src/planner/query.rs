@@ -5,17 +5,15 @@ use std::sync::Arc;
 use datafusion::arrow::array::new_null_array;
 use datafusion::arrow::datatypes::{DataType, Field};
 use datafusion::common::tree_node::TreeNode;
-use datafusion::common::{Column, DFSchema, JoinType, NullEquality};
+use datafusion::common::{Column, DFSchema};
 use datafusion::datasource::empty::EmptyTable;
 use datafusion::datasource::{MemTable, source_as_provider};
-use datafusion::logical_expr::{
-    self as logical, Expr, FetchType, Limit, LogicalPlan, SkipType, SortExpr, TableScan, Window,
-};
+use datafusion::logical_expr::{Expr, FetchType, Limit, LogicalPlan, SkipType, SortExpr, TableScan, Window};
 use weir_dialect::{Formula, Result, SqlError, Type};
 
 use super::{Planner, calls, gates, refuse, tested};
 use crate::changes::Changes;
-use crate::operators::{Aggregate, Call, Function, Join, Numbering, Operator, Rank};
+use crate::operators::{Aggregate, Call, Function, Numbering, Operator, Rank};
 use crate::plan::RelationKind;
 
 pub(super) const IN_THE_READER: &str = "Compute it in the query that reads the view";
@@ -33,7 +31,7 @@ pub(super) struct Rows {
 
 /// Which rows the operators above would drop anyway.
 #[derive(Clone, Default)]
-struct Wanted {
+pub(super) struct Wanted {
     /// Only those whose column is at most this.
     ceilings: Vec<(Column, u64)>,
     /// Only so many of the first, by the order of a `Sort`.
@@ -53,7 +51,7 @@ impl Planner<'_> {
         Ok(rows?.node)
     }
 
-    fn rows(&mut self, plan: &LogicalPlan, wanted: Wanted) -> Result<Rows> {
+    pub(super) fn rows(&mut self, plan: &LogicalPlan, wanted: Wanted) -> Result<Rows> {
         let schema = nullable(plan.schema())?;
         let node = match plan {
             LogicalPlan::TableScan(scan) => {
@@ -161,43 +159,6 @@ impl Planner<'_> {
         let has_deletes = !self.graph.facts[input].only_adds;
         calls.iter_mut().filter(|call| call.function.picks()).for_each(|call| call.keeps_values = has_deletes);
         self.graph.add(Operator::Aggregate(Aggregate { values, calls }), &[input], types)
-    }
-
-    fn join(&mut self, join: &logical::Join) -> Result<Rows> {
-        let pads = match join.join_type {
-            JoinType::Inner => [false, false],
-            JoinType::Left => [true, false],
-            JoinType::Right => [false, true],
-            JoinType::Full => [true, true],
-            other => return Err(refuse(&format!("a {other} join"), "Use an inner or an outer join")),
-        };
-        let (mut left, mut right) =
-            (self.rows(&join.left, Wanted::default())?, self.rows(&join.right, Wanted::default())?);
-        let (left_keys, right_keys): (Vec<_>, Vec<_>) = join.on.iter().cloned().unzip();
-        let condition = self.provide_subqueries(join.filter.as_slice(), &mut left)?.pop();
-        let own_columns = right.schema.fields().len();
-        let keys = [self.compile(&left_keys, &mut left)?, self.compile(&right_keys, &mut right)?];
-        // Both sides may have been given the value of the same subquery.
-        let fields = right.schema.iter().enumerate().map(|(at, (table, field))| match at < own_columns {
-            true => (table.cloned(), field.clone()),
-            false => (None, Arc::new(Field::clone(field).with_name(format!("{} on the right", field.name())))),
-        });
-        right.schema = DFSchema::new_with_metadata(fields.collect(), Default::default())?;
-        self.pair([left, right], keys, condition, pads, join.null_equality == NullEquality::NullEqualsNull)
-    }
-
-    pub(super) fn pair(
-        &mut self,
-        sides: [Rows; 2],
-        keys: [Vec<Formula>; 2],
-        condition: Option<Expr>,
-        pads: [bool; 2],
-        nulls_match: bool,
-    ) -> Result<Rows> {
-        let (schema, widths) =
-            (sides[0].schema.join(&sides[1].schema)?, sides.each_ref().map(|it| it.schema.fields().len()));
-        let join = Join { keys, condition: formulas(condition.as_slice(), &schema)?.pop(), pads, nulls_match, widths };
-        Ok(Rows { node: self.graph.add(Operator::Join(join), &sides.map(|it| it.node), types_of(&schema))?, schema })
     }
 
     fn window(&mut self, window: &Window, wanted: &Wanted, schema: &DFSchema) -> Result<Rows> {

@@ -97,10 +97,7 @@ impl Planner<'_> {
             input = match with_subquery(parts[0]) {
                 _ if has_now(parts[0]) => self.compare_with_now(input, parts[0])?,
                 Some((value, comparison, bound)) => self.compare(input, value, comparison, bound)?,
-                None => {
-                    let guard = |earlier, next: &&Expr| when(earlier, (*next).clone()).otherwise(lit(false));
-                    self.filter(input, &parts[1..].iter().try_fold(parts[0].clone(), guard)?)?
-                }
+                None => self.filter(input, &in_order(parts.iter().copied())?.expect("a chunk has parts"))?,
             };
         }
         Ok(input)
@@ -144,6 +141,13 @@ pub(super) fn conjuncts(condition: &Expr) -> Vec<&Expr> {
         }
         _ => vec![condition],
     }
+}
+
+/// The condition that tests each of these `parts` only where the earlier ones are true.
+pub(super) fn in_order<'a>(parts: impl IntoIterator<Item = &'a Expr>) -> Result<Option<Expr>> {
+    let mut parts = parts.into_iter().cloned();
+    let guard = |earlier, next| when(earlier, next).otherwise(lit(false));
+    Ok(parts.next().map(|first| parts.try_fold(first, guard)).transpose()?)
 }
 
 /// The parts of a comparison of a row's value with one that comes from subqueries alone.

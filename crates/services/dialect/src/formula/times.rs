@@ -44,6 +44,18 @@ impl Formula {
         self.rises_with().zip(back.try_into().ok())
     }
 
+    /// Its parts that give the start of a window.
+    pub fn bins(&self) -> Vec<Formula> {
+        let (mut pending, mut bins) = (vec![&self.steps[..]], Vec::new());
+        while let Some(steps) = pending.pop() {
+            if matches!(&steps[steps.len() - 1], Step::Call(name, ..) if name == "date_bin") {
+                bins.push(steps.to_vec().try_into().expect("it is a part of a formula"));
+            }
+            pending.extend(operands_of(steps));
+        }
+        bins
+    }
+
     /// Pairs of values of which the first is at least the second, wherever this condition is true.
     pub fn inequalities(&self) -> Vec<[Formula; 2]> {
         let (mut pending, mut pairs) = (vec![&self.steps[..]], Vec::new());
