@@ -59,11 +59,18 @@ impl Upgrade {
         };
         let request =
             job::Upgrade { drops: self.drop.into_iter().collect(), is_rehearsal: self.check, ..upgrade_to(file)? };
-        let Upgraded { digest, changes, absent, mut first_epoch, awaits_import, is_staged } =
+        let Upgraded { digest, changes, outdated, absent, mut first_epoch, awaits_import, is_staged } =
             client.post("/api/upgrade", &request)?;
         say!("The program with the SHA-256 {digest} fits the job's state.")?;
         changes.added.iter().try_for_each(|name| say!("New: {name}"))?;
         changes.dropped.iter().try_for_each(|name| say!("Dropped: {name}"))?;
+        if !outdated.is_empty() {
+            say!(
+                "These views keep the plan of an earlier release, with any of its mistakes that the changelog lists: {}. \
+                 To build one again, change its statement, if only by an alias.",
+                Vec::from_iter(outdated).join(", ")
+            )?;
+        }
         absent.iter().try_for_each(|name| say!("{name} is down. It needs the same file at {}.", request.path))?;
         if self.check {
             return Ok(say!("Nothing was changed.")?);

@@ -72,6 +72,15 @@ fn answer<Request: DeserializeOwned, Reply: Serialize>(reply: fn(Request) -> Res
 fn plan(PlanRequest { statements, previous, release, drops, version, parts }: PlanRequest) -> Result<Planned> {
     let previous = previous.as_deref().map(SqlJob::load).transpose()?;
     let mut job = SqlJob::plan(&statements, previous.as_ref(), release)?.dropping(previous.as_ref(), &drops)?;
+    let outdated = previous.as_ref().map(|_| job.outdated_views(&statements)).transpose()?.unwrap_or_default();
+    // A cluster's first job is planned before the cluster has a version.
+    anyhow::ensure!(
+        release == 1 && version == ClusterVersion::FIRST
+            || version >= ClusterVersion::FOURTH
+            || !job.needs_version_4()?,
+        "this job needs `weir raise-version` first. So does any with regexp_extract() whose pattern has `.`, `$` or a lazy \
+         repeat or is no constant, or with convert_tz() whose zone is no constant"
+    );
     anyhow::ensure!(
         release == 1 || version >= ClusterVersion::THIRD || !job.needs_version_3()?,
         "this job needs `weir raise-version` first. So does any with a second source of a topic, `start_at`, \
@@ -88,6 +97,7 @@ fn plan(PlanRequest { statements, previous, release, drops, version, parts }: Pl
     Ok(Planned {
         plan: job.store(),
         views: Changes { added: job.views() - &before, dropped: &before - job.views() },
+        outdated,
         successors: job.switched().map(|new| [alone(&new), alone(job.serving())]),
     })
 }

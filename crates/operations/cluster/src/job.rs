@@ -74,6 +74,9 @@ pub struct Upgraded {
     pub digest: String,
     /// How it differs from the last.
     pub changes: Changes,
+    /// The unchanged views of a job in SQL that keep an earlier release's plan, though this one would plan them otherwise.
+    #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
+    pub outdated: BTreeSet<String>,
     /// The machines that are down. Each needs the file before it takes part in the job again.
     pub absent: Vec<String>,
     /// A checkpoint that the new program has completed, unless it has not managed one in a minute.
@@ -115,7 +118,7 @@ pub async fn upgrade(
     let program = site.programs.hold(program);
     let mut outcome = prepare_and_ask(site, intent, (&program, course.as_ref()), is_rehearsal).await;
     if let (Ok((_, upgraded)), Some(views)) = (&mut outcome, views) {
-        upgraded.changes = views;
+        (upgraded.changes, upgraded.outdated) = (views.changes, views.outdated);
     }
     let (release, mut upgraded) = match outcome {
         Ok((Some(release), upgraded)) => (release, upgraded),
@@ -205,7 +208,7 @@ async fn plan_sql(
     path: &str,
     statements: &str,
     drops: &BTreeSet<String>,
-) -> Result<(Program, Changes, Option<Course>)> {
+) -> Result<(Program, sql::Views, Option<Course>)> {
     let (version, staging) = staging(site).await?;
     let release = release(site).await?;
     let running = sql::Running { parts: parts_of(site, &release).await, release, staging, version };
@@ -231,7 +234,15 @@ async fn prepare_and_ask(
     }
     let absent = distribute(&site, program).await?;
     let (digest, is_staged) = (program.digest.clone(), course.is_some_and(|it| it.staged.is_some()));
-    let upgraded = Upgraded { digest, changes, absent, first_epoch: None, awaits_import: false, is_staged };
+    let upgraded = Upgraded {
+        digest,
+        changes,
+        outdated: BTreeSet::new(),
+        absent,
+        first_epoch: None,
+        awaits_import: false,
+        is_staged,
+    };
     if is_rehearsal {
         return Ok((None, upgraded));
     }

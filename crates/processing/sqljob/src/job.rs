@@ -240,6 +240,16 @@ impl SqlJob {
         Ok(Plan::from_bytes(&self.plan)?.needs_version_3())
     }
 
+    /// Whether no release before 0.4.0 could run it.
+    pub fn needs_version_4(&self) -> Result<bool> {
+        Ok(Plan::from_bytes(&self.plan)?.needs_version_4())
+    }
+
+    /// The views of its `statements` that go on as an earlier release has planned them, unlike this one.
+    pub fn outdated_views(&self, statements: &str) -> Result<BTreeSet<String>> {
+        Ok(Plan::from_bytes(&self.plan)?.outdated_views(statements))
+    }
+
     /// What the catalog keeps.
     pub fn store(&self) -> String {
         let (heading, bytes) = match &self.serving {

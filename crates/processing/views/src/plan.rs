@@ -19,6 +19,8 @@ use crate::operators::{Operator, Role};
 const FORMAT: u32 = 1;
 /// That of a plan that needs cluster version 3, since 0.3.0 would ignore or refuse some of it.
 const SECOND_FORMAT: u32 = 2;
+/// That of one with a kernel that came with cluster version 4.
+const THIRD_FORMAT: u32 = 3;
 
 /// A job that has been checked, and can run.
 #[derive(Clone, Serialize, Deserialize)]
@@ -260,9 +262,15 @@ impl Plan {
         };
         let fits_first = self.sources().all(|(_, source)| is_plain(source) && topics.insert(&source.topic));
         let inherits = self.nodes.iter().any(|node| node.inherits_from().is_some());
-        let has_new_kernel = String::from_utf8_lossy(&json(&self.nodes)).contains(r#"{"Call":["regexp_extract""#);
-        self.format =
-            if fits_first && !inherits && !has_new_kernel && !self.has_clocks() { FORMAT } else { SECOND_FORMAT };
+        let nodes = String::from_utf8_lossy(&json(&self.nodes)).into_owned();
+        let calls = |kernel: &str| nodes.contains(&format!(r#"{{"Call":["{kernel}""#));
+        self.format = if calls("java_regexp_extract") || calls("java_zone") {
+            THIRD_FORMAT
+        } else if fits_first && !inherits && !calls("regexp_extract") && !self.has_clocks() {
+            FORMAT
+        } else {
+            SECOND_FORMAT
+        };
     }
 
     /// Whether a view compares a value with `now()`.
@@ -278,6 +286,11 @@ impl Plan {
     /// Whether 0.3.0 could not run it.
     pub fn needs_version_3(&self) -> bool {
         self.format >= SECOND_FORMAT
+    }
+
+    /// Whether no release before 0.4.0 could run it.
+    pub fn needs_version_4(&self) -> bool {
+        self.format >= THIRD_FORMAT
     }
 
     /// Each with the position of its node.
@@ -299,8 +312,8 @@ impl Plan {
         }
         let unreadable = |cause: String| SqlState::UNREADABLE.error(format!("cannot read the job's plan: {cause}"));
         match serde_json::from_slice(bytes) {
-            Ok(Head { format }) if !(FORMAT..=SECOND_FORMAT).contains(&format) => Err(unreadable(format!(
-                "it has format {format}, and this release reads up to {SECOND_FORMAT}. Run the newer release"
+            Ok(Head { format }) if !(FORMAT..=THIRD_FORMAT).contains(&format) => Err(unreadable(format!(
+                "it has format {format}, and this release reads up to {THIRD_FORMAT}. Run the newer release"
             ))),
             _ => serde_json::from_slice(bytes).map_err(|cause| unreadable(cause.to_string())),
         }

@@ -48,6 +48,8 @@ fn helper(name: &str, arguments: &[DataType], result: &DataType) -> Option<(&'st
         ("constrain", _) => ("constrain", of(to_fixed)),
         ("varchar", _) => ("varchar", of(cut)),
         ("regexp_extract", _) => ("regexp_extract", of(crate::text::extract_group)),
+        ("java_regexp_extract", _) => ("java_regexp_extract", of(crate::text::extract_group_as_java)),
+        ("java_zone", _) => ("java_zone", of(crate::time::java_zone)),
         ("is_single", _) => ("is_single", of(|count: i64| if count > 1 { Err(too_many_rows()) } else { Ok(true) })),
         ("is_not_negative_zero", _) => ("is_not_negative_zero", of(is_not_negative_zero)),
         _ => return None,

@@ -6,7 +6,7 @@ use rand::{Rng, SeedableRng};
 use weir_views::{Changes, Coordinates, Plan};
 
 use crate::pair::{Postgres, job};
-use crate::records::View;
+use crate::records::{Job, View};
 
 const TIMED: &str =
     "CREATE VIEW e AS SELECT id, k, t AS s, to_timestamp(f) AS at, to_timestamp(f)::timestamp AS clock FROM a;";
@@ -59,7 +59,7 @@ const QUERIES: [(&str, &str); 7] = [
     ),
     (
         "SELECT TUMBLE_END(clock, INTERVAL '1' HOUR), count(*) FROM e GROUP BY TUMBLE(clock, INTERVAL '1' HOUR)",
-        "SELECT date_trunc('hour', clock) + '1 hour', count(*) FROM e GROUP BY 1",
+        "SELECT date_trunc('hour', clock) + '1 hour', count(*) FROM e WHERE at IS NOT NULL GROUP BY 1",
     ),
     (
         "SELECT b.id, w.id AS other FROM b JOIN TUMBLE(e, at, INTERVAL '1 day') AS w USING (k) WHERE window_start = '1970-01-01'",
@@ -89,6 +89,49 @@ fn each_spelling_means_what_postgresql_says() {
     }
 }
 
+/// What a view makes of one record with a `text`, or why it fails, and whether it needs cluster version 4.
+fn value_of(expression: &str, text: &str) -> (String, bool) {
+    let view = format!("CREATE MATERIALIZED VIEW v AS SELECT {expression} AS value FROM texts");
+    let mut job = Job::new(Plan::new(&format!("CREATE SOURCE texts (s TEXT) WITH (topic = 's'); {view}")).unwrap());
+    job.put("texts", [serde_json::json!({ "s": text }).to_string()]);
+    let value = job.run_epoch()["v"].text();
+    (job.runner.failure("v").map_or(value, |it| it.error.state.code().into()), job.runner.plan().needs_version_4())
+}
+
+#[test]
+fn patterns_mean_what_they_do_in_java() {
+    for (pattern, text, group, is_new) in [
+        ("id=([^&]*)&", "id=7&ref=mail&x=1", "7", false),
+        ("id=(.*?)&", "id=7&ref=mail&x=1", "7", true),
+        ("(a{1,3}?)", "aaa", "a", true),
+        ("error: (.*)", "error: first\nsecond", "first", true),
+        ("([0-9]+)$", "1\n2", "2", true),
+        ("([0-9]+)$", "1 2\r\n", "2", true),
+        ("([0-9]+)$", "1\n2\n", "0A000", true),
+        ("([[:digit:]])", "1", "0A000", true),
+    ] {
+        assert_eq!(value_of(&format!("regexp_extract(s, '{pattern}', 1)"), text), (group.into(), is_new), "{pattern}");
+    }
+    assert_eq!(value_of("regexp_extract('aaa', s)", "a+?"), ("a".into(), true));
+}
+
+#[test]
+fn zones_mean_what_they_do_in_java() {
+    for (zone, clock) in [
+        ("GMT+08:00", "10 08:00"),
+        ("GMT-0330", "09 20:30"),
+        ("GMT+1", "10 01:00"),
+        ("CET", "10 02:00"),
+        ("PST", "09 17:00"),
+        ("EST", "09 19:00"),
+        ("Etc/GMT+8", "09 16:00"),
+    ] {
+        let (utc, local) = ("2027-07-10 00:00:00", format!("2027-07-{clock}:00"));
+        assert_eq!(value_of(&format!("convert_tz(s, 'UTC', '{zone}')"), utc), (local.clone(), false), "{zone}");
+        assert_eq!(value_of(&format!("convert_tz('{local}', s, 'UTC')"), zone), (utc.into(), true), "{zone}");
+    }
+}
+
 #[test]
 fn what_other_engines_have_and_weir_lacks_is_refused_by_its_name() {
     let nested = format!("SELECT {}t{} FROM a", "split_index(".repeat(20), ", '/', 1)".repeat(20));
@@ -102,6 +145,7 @@ fn what_other_engines_have_and_weir_lacks_is_refused_by_its_name() {
         ("SELECT * FROM TUMBLE(a, to_timestamp(id), INTERVAL '1 month')", "must be fixed"),
         ("SELECT * FROM HOP(a, to_timestamp(id), INTERVAL '2 hours', INTERVAL '3 hours')", "times any slide"),
         ("SELECT date_format(to_timestamp(id), 'YYYYww') FROM a", "YYYY in the pattern"),
+        ("SELECT convert_tz(t, 'UTC', 'UTC+8') FROM a", "such as 'GMT+08:00'"),
         ("SELECT normalize(t, NFC) FROM a", "normalize() is not supported"),
         ("SELECT left(str := t, n := 1) FROM a", "the argument str := t"),
         (&nested, "nested too deeply"),

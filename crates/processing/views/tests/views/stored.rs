@@ -59,7 +59,7 @@ fn the_stored_plan_gives_the_same_answers_and_the_same_state() {
 fn a_plan_of_a_later_release_is_refused() {
     let stored = json(&Plan::new(TEXT).unwrap());
     for (old, new, words) in
-        [("\"format\":1", "\"format\":3", "Run the newer release"), ("date_trunc", "later", "with later")]
+        [("\"format\":1", "\"format\":4", "Run the newer release"), ("date_trunc", "later", "with later")]
     {
         let error = Plan::from_bytes(stored.replace(old, new).as_bytes()).err().unwrap();
         assert!(error.message.contains(words), "{error}");
@@ -97,6 +97,21 @@ fn an_unchanged_statement_keeps_the_nodes_that_an_earlier_planner_gave_it() {
     assert_eq!(changed(&earlier, &later), "riskiest");
     assert_eq!(later.nodes.len(), earlier.nodes.len());
     run(later);
+}
+
+#[test]
+fn a_view_that_would_now_be_planned_otherwise_is_named_until_its_statement_changes() {
+    let text = "CREATE SOURCE s (t TEXT) WITH (topic = 's'); CREATE MATERIALIZED VIEW sound AS SELECT count(*) FROM s;
+        CREATE MATERIALIZED VIEW greedy AS SELECT regexp_extract(t, 'a+?') FROM s";
+    let mut earlier = Plan::new(text).unwrap();
+    earlier.nodes.last_mut().unwrap().id ^= 1;
+    let stored = String::from_utf8(earlier.to_bytes()).unwrap().replace("java_regexp", "regexp");
+    let earlier = Plan::from_bytes(stored.as_bytes()).unwrap();
+    for (text, outdated) in [(text.to_owned(), &["greedy"][..]), (format!("{text} AS again"), &[])] {
+        let plan = Plan::after(&earlier, &text).unwrap();
+        assert_eq!(Vec::from_iter(plan.outdated_views(&text)), outdated);
+        assert_eq!(plan.needs_version_4(), outdated.is_empty());
+    }
 }
 
 #[test]

@@ -17,7 +17,7 @@ use crate::types::Type;
 const MOST_PARTS: usize = 2000;
 
 /// Names, the number of arguments, and an expression of those, which it calls `a`, `b` and `c`.
-const REWRITES: [(&str, usize, &str); 25] = [
+const REWRITES: [(&str, usize, &str); 24] = [
     ("if iff", 3, "CASE WHEN a THEN b ELSE c END"),
     ("ifnull nvl", 2, "coalesce(a, b)"),
     ("lcase", 1, "lower(a)"),
@@ -44,7 +44,6 @@ const REWRITES: [(&str, usize, &str); 25] = [
     ("from_unixtime", 1, "to_char(to_timestamp(a), 'YYYY-MM-DD HH24:MI:SS')"),
     ("unix_timestamp", 1, "floor(extract(epoch FROM a::timestamptz))::int8"),
     ("to_timestamp_ltz", 2, "to_timestamp(a / 10::float8 ^ b)"),
-    ("convert_tz", 3, "to_char(timezone(c, timezone(b, a::timestamp)), 'YYYY-MM-DD HH24:MI:SS')"),
     ("tumble tumble_start", 2, "date_bin(b, a, '1970-01-01')"),
     ("tumble_end", 2, "date_bin(b, a, '1970-01-01') + b"),
     ("tumble_rowtime tumble_proctime", 2, "date_bin(b, a, '1970-01-01') + b - interval '1 millisecond'"),
@@ -136,7 +135,14 @@ impl Binder<'_> {
             _ if !self.context.is_job => return Ok(None),
             (_, written) if let Some((.., text)) = known => {
                 let arguments = self.expressions(written.iter().copied())?;
-                self.rewrite(text, arguments)?
+                let time = arguments[0].expr.clone();
+                let value = self.rewrite(text, arguments)?;
+                self.level.tumbled.extend((name == "tumble").then(|| (value.clone(), time)));
+                value
+            }
+            ("convert_tz", [time, from, to]) => {
+                let arguments = vec![self.expression(time)?, self.java_zone(from)?, self.java_zone(to)?];
+                self.rewrite("to_char(timezone(c, timezone(b, a::timestamp)), 'YYYY-MM-DD HH24:MI:SS')", arguments)?
             }
             ("timestampadd" | "timestampdiff", [Expr::Identifier(unit), first, second]) => {
                 let arguments = self.expressions([*first, second])?;
@@ -153,14 +159,23 @@ impl Binder<'_> {
                 let group = group.first().map_or(Ok(Typed::constant(0)), |it| self.expression(it))?;
                 let arguments = [self.expression(text)?, self.expression(pattern)?, group];
                 let arguments = arguments.into_iter().zip([Type::Text, Type::Text, Type::Integer]);
-                let arguments = arguments.map(|(value, kind)| value.coerce(kind)).collect::<Result<_>>()?;
-                Typed::helper("regexp_extract", Type::Text.data_type(), arguments)
+                let arguments = arguments.map(|(value, kind)| value.coerce(kind)).collect::<Result<Vec<_>>>()?;
+                // The first kernel needs no later cluster version, and views that have it keep their ids.
+                let is_alike = arguments[1].text().is_some_and(crate::text::means_the_same_in_java);
+                let kernel = if is_alike { "regexp_extract" } else { "java_regexp_extract" };
+                Typed::helper(kernel, Type::Text.data_type(), arguments)
             }
             _ if let Some((_, advice)) = LACKING.iter().find(|(names, _)| is_named(names)) => {
                 return Err(SqlState::NOT_SUPPORTED.error(format!("a view cannot have {name}() here. {advice}")));
             }
             _ => return Ok(None),
         }))
+    }
+
+    /// PostgreSQL's name for the zone that Java means by `id`.
+    fn java_zone(&mut self, id: &Expr) -> Result<Typed> {
+        let zone = Typed::helper("java_zone", Type::Text.data_type(), vec![self.expression(id)?.coerce(Type::Text)?]);
+        zone.check_constant().map(|()| zone)
     }
 
     fn rewrite(&mut self, text: &str, arguments: Vec<Typed>) -> Result<Typed> {

@@ -76,6 +76,12 @@ impl Binder<'_> {
         Ok((!items.is_empty()).then_some(grouping))
     }
 
+    /// The times of the windows that are among the keys of `grouping`.
+    pub(super) fn window_times(&self, grouping: &Grouping) -> Vec<Planned> {
+        let time_of = |key: &Typed| self.level.tumbled.iter().find(|(window, _)| window == key).map(|it| it.1.clone());
+        grouping.keys.iter().filter_map(time_of).collect()
+    }
+
     /// Unlike in `ORDER BY`, a column of the input comes before one of the result.
     fn group_key(&mut self, key: &Expr, names: &[String], values: &mut [Typed]) -> Result<Typed> {
         let is_input = match (key, self.scopes.last()) {

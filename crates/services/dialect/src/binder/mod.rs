@@ -175,6 +175,8 @@ struct Level {
     named_windows: Vec<ast::NamedWindowDefinition>,
     /// Where in [`Binder::written`] its `WHERE` and its aggregates are.
     ungrouped: Vec<Range<usize>>,
+    /// Its calls of Flink's `TUMBLE(time, size)`, each with its time. A row without one is in no window.
+    tumbled: Vec<(Typed, datafusion::logical_expr::Expr)>,
 }
 
 /// What the clause that is being bound may call.

@@ -75,9 +75,11 @@ impl Binder<'_> {
             };
             grouping.iter().try_for_each(|grouping| binder.check_spelling(grouping, &input, having.as_ref()))?;
             let is_grouped = having.is_some() || !binder.level.aggregates.is_empty();
+            let mut conditions = condition.map(split_conjunction_owned).unwrap_or_default();
+            conditions.extend(grouping.iter().flat_map(|it| binder.window_times(it)).map(Planned::is_not_null));
             Ok(Block {
                 input,
-                conditions: condition.map(split_conjunction_owned).unwrap_or_default(),
+                conditions,
                 grouping: grouping.or(is_grouped.then(Grouping::of_everything)),
                 aggregates: std::mem::take(&mut binder.level.aggregates),
                 having,

@@ -13,7 +13,7 @@ mod tests;
 
 pub use self::quote::quote_identifier;
 use self::regex::Pattern;
-pub(crate) use self::regex::extract_group;
+pub(crate) use self::regex::{extract_group, extract_group_as_java, means_the_same_in_java};
 use self::strings::Side;
 pub(crate) use self::strings::join;
 use crate::numeric::Numeric;

@@ -6,7 +6,7 @@ use std::rc::Rc;
 
 use regex::{Captures, Regex, RegexBuilder};
 
-use super::regex_syntax::{Translation, translate};
+use super::regex_syntax::{LINE_ENDS, Syntax, Translation, translate};
 use super::strings::{append, check_steps, refuse_foreign};
 use crate::error::{Result, SqlError, SqlState, unsupported};
 
@@ -22,6 +22,7 @@ const STEPS_TO_VISIT_A_STATE: usize = 4;
 pub(super) struct Pattern {
     source: String,
     ignore_case: bool,
+    syntax: Syntax,
     translation: Translation,
     compiled: Regex,
 }
@@ -29,6 +30,10 @@ pub(super) struct Pattern {
 impl Pattern {
     /// `flags` may be `i` to ignore case, and `c` not to.
     pub fn new(source: &str, flags: &str) -> Result<Rc<Pattern>> {
+        Self::in_syntax(source, flags, Syntax::Postgres)
+    }
+
+    fn in_syntax(source: &str, flags: &str, syntax: Syntax) -> Result<Rc<Pattern>> {
         thread_local! {
             static KEPT: RefCell<VecDeque<Rc<Pattern>>> = RefCell::default();
         }
@@ -37,21 +42,23 @@ impl Pattern {
         }
         let ignore_case = flags.ends_with('i');
         KEPT.with_borrow_mut(|kept| {
-            if let Some(pattern) = kept.iter().find(|kept| kept.source == source && kept.ignore_case == ignore_case) {
+            if let Some(pattern) =
+                kept.iter().find(|kept| (&*kept.source, kept.ignore_case, kept.syntax) == (source, ignore_case, syntax))
+            {
                 return Ok(pattern.clone());
             }
-            let pattern = Rc::new(Pattern::compile(source, ignore_case)?);
+            let pattern = Rc::new(Pattern::compile(source, ignore_case, syntax)?);
             kept.truncate(KEPT_PATTERNS - 1);
             kept.push_front(pattern.clone());
             Ok(pattern)
         })
     }
 
-    fn compile(source: &str, ignore_case: bool) -> Result<Pattern> {
+    fn compile(source: &str, ignore_case: bool, syntax: Syntax) -> Result<Pattern> {
         if source.len() > MAX_PATTERN_BYTES {
             return Err(too_large());
         }
-        let translation = translate(source, ignore_case)?;
+        let translation = translate(source, ignore_case, syntax)?;
         if translation.states > MAX_STATES {
             return Err(too_large());
         }
@@ -59,7 +66,7 @@ impl Pattern {
         let compiled = builder.size_limit(MAX_COMPILED_BYTES).dfa_size_limit(MAX_COMPILED_BYTES).build();
         let compiled =
             compiled.ok().filter(|compiled| compiled.captures_len() <= MAX_GROUPS + 1).ok_or_else(too_large)?;
-        Ok(Pattern { source: source.to_owned(), ignore_case, translation, compiled })
+        Ok(Pattern { source: source.to_owned(), ignore_case, syntax, translation, compiled })
     }
 
     pub fn is_found_in(&self, text: &str) -> Result<bool> {
@@ -79,6 +86,12 @@ impl Pattern {
 
     fn find_group(&self, text: &str, group: usize) -> Result<Option<String>> {
         Ok(self.matches(text).next().transpose()?.and_then(|found| Some(found.get(group)?.as_str().to_owned())))
+    }
+
+    /// What `group` matched in the first way to match that a backtracking search would find.
+    fn first_group(&self, text: &str, group: i32) -> Result<Option<String>> {
+        self.check_search(text, text.len())?;
+        Ok(self.compiled.captures(text).and_then(|found| Some(found.get(group.try_into().ok()?)?.as_str().to_owned())))
     }
 
     pub fn count(&self, text: &str) -> Result<i32> {
@@ -131,10 +144,26 @@ impl Pattern {
 }
 
 /// Flink's `regexp_extract`. Of several ways to match it takes the first, as Java does.
+pub(crate) fn extract_group_as_java(text: &str, pattern: &str, group: i32) -> Result<Option<String>> {
+    let Some(line) = text.strip_suffix("\r\n").or_else(|| text.strip_suffix(LINE_ENDS)) else {
+        return Pattern::in_syntax(pattern, "", Syntax::Java)?.first_group(text, group);
+    };
+    let pattern = Pattern::in_syntax(pattern, "", Syntax::JavaOnLine)?;
+    let is_one_line = !line.contains(['\n', '\r']) && text.ends_with(['\n', '\r']);
+    if pattern.translation.has_line_end && !is_one_line {
+        return Err(unsupported("$ in regexp_extract() of several lines that end with a line break (trim it first)"));
+    }
+    pattern.first_group(text, group)
+}
+
+/// The same, but only for a pattern that [`means_the_same_in_java`]. Stored views of cluster version 3 give it others too.
 pub(crate) fn extract_group(text: &str, pattern: &str, group: i32) -> Result<Option<String>> {
-    let pattern = Pattern::new(pattern, "")?;
-    pattern.check_search(text, text.len())?;
-    Ok(pattern.compiled.captures(text).and_then(|found| Some(found.get(group.try_into().ok()?)?.as_str().to_owned())))
+    Pattern::new(pattern, "")?.first_group(text, group)
+}
+
+pub(crate) fn means_the_same_in_java(pattern: &str) -> bool {
+    let translated = |syntax| translate(pattern, false, syntax).ok().map(|it| it.pattern);
+    pattern.len() <= MAX_PATTERN_BYTES && translated(Syntax::Postgres) == translated(Syntax::JavaOnLine)
 }
 
 fn expand(mut replacement: &str, found: &Captures, output: &mut String) -> Result<()> {

@@ -1,4 +1,4 @@
-//! Translates PostgreSQL's regular expressions into those of the `regex` crate, where they mean the same.
+//! Translates PostgreSQL's and Java's regular expressions into those of the `regex` crate, where they mean the same.
 //!
 //! Nothing is passed through: each construct is understood and written anew, or refused.
 
@@ -12,6 +12,18 @@ const MAX_NESTING: usize = 20;
 const MAX_REPEATS: usize = 255;
 
 type Ranges = Vec<(char, char)>;
+
+/// What Java's `.` does not match, and what its `$` may stand before at the end of a text.
+pub(super) const LINE_ENDS: [char; 5] = ['\n', '\r', '\u{85}', '\u{2028}', '\u{2029}'];
+
+/// Whose pattern it is.
+#[derive(Clone, Copy, PartialEq)]
+pub(super) enum Syntax {
+    Postgres,
+    Java,
+    /// Java's, for a text that ends with a line break.
+    JavaOnLine,
+}
 
 /// A pattern in the `regex` crate's syntax.
 #[derive(Default)]
@@ -27,20 +39,23 @@ pub(super) struct Translation {
     /// is a row of repeated single characters. Of any two ways to match it, taking the later end for each repeat is
     /// a third. So one way has all the latest ends, and both engines find that one.
     pub has_choices: bool,
+    /// It matches at the end of any line, where the original matches only at that of the last.
+    pub has_line_end: bool,
 }
 
 struct Translator<'a> {
     rest: &'a str,
     ignore_case: bool,
+    syntax: Syntax,
     output: Translation,
 }
 
-pub(super) fn translate(pattern: &str, ignore_case: bool) -> Result<Translation> {
+pub(super) fn translate(pattern: &str, ignore_case: bool, syntax: Syntax) -> Result<Translation> {
     let (rest, ignore_case) = pattern.strip_prefix("(?i)").map_or((pattern, ignore_case), |rest| (rest, true));
     if ignore_case {
         refuse_foreign(rest, "ignoring case", has_case)?;
     }
-    let mut translator = Translator { rest, ignore_case, output: Translation::default() };
+    let mut translator = Translator { rest, ignore_case, syntax, output: Translation::default() };
     translator.output.states = translator.sequence(0)?;
     if translator.rest.is_empty() { Ok(translator.output) } else { Err(invalid("parentheses are not balanced")) }
 }
@@ -62,6 +77,10 @@ impl Translator<'_> {
             let more = if self.take("|") {
                 self.output.has_choices = true;
                 self.output.pattern.push('|');
+                1
+            } else if self.syntax == Syntax::JavaOnLine && (self.take("$") || self.take(r"\Z")) {
+                self.output.has_line_end = true;
+                self.output.pattern.push_str("(?mR:$)");
                 1
             } else if let Some((_, anchor)) = ANCHORS.iter().find(|(written, _)| self.take(written)) {
                 self.output.has_locale_classes |= anchor.contains("-u");
@@ -98,8 +117,11 @@ impl Translator<'_> {
         } else {
             return Ok(1);
         };
-        self.output.has_choices |= self.take("?") || of_group;
+        let is_lazy = self.take("?");
+        self.output.has_choices |= is_lazy || of_group;
         self.output.pattern.push_str(&bounds);
+        // With PostgreSQL's syntax it only matters whether there is a match, but for a stored kernel that must not change.
+        self.output.pattern.extend((is_lazy && self.syntax != Syntax::Postgres).then_some('?'));
         Ok(copies)
     }
 
@@ -117,6 +139,7 @@ impl Translator<'_> {
     /// Translates something that matches one character.
     fn character(&mut self) -> Result<()> {
         let (negated, mut ranges) = match self.next()? {
+            '.' if self.syntax != Syntax::Postgres => (true, LINE_ENDS.map(|it| (it, it)).into()),
             '.' => (false, vec![('\0', char::MAX)]),
             '[' => (self.take("^"), self.bracket()?),
             '\\' => (self.rest.starts_with(['D', 'S', 'W']), self.escape()?),
@@ -157,7 +180,10 @@ impl Translator<'_> {
         let unclear = || refused("a class whose ranges or brackets are unclear");
         let mut ranges = Ranges::new();
         while ranges.is_empty() || !self.take("]") {
-            if self.take("[:") {
+            // Java has no named classes of this form, and intersects classes with `&&`.
+            if self.syntax != Syntax::Postgres && ["[:", "&&"].iter().any(|it| self.rest.starts_with(it)) {
+                return Err(unclear());
+            } else if self.take("[:") {
                 let name;
                 (name, self.rest) = self.rest.split_once(":]").ok_or_else(unclear)?;
                 ranges.extend(self.class(name)?);

@@ -18,6 +18,7 @@ pub(crate) use self::session::{ZoneTest, in_session_zone};
 use self::template::Subject;
 use self::unit::{Field, Unit};
 use self::zone::Zone;
+pub(crate) use self::zone::java_zone;
 pub use self::zone::{writer_in_zone, zone_name};
 use crate::error::{Result, SqlError, SqlState, unsupported};
 use crate::signatures::Coercion::{Explicit, Implicit};

@@ -19,6 +19,14 @@ const ABBREVIATIONS: [(&str, i64); 19] = [
     ("PST", -8), ("PDT", -7),
 ];
 
+/// Java's short ids that stand for a place, and so follow its summer time. Its `BST` is Bangladesh's.
+#[rustfmt::skip]
+const JAVA_PLACES: [(&str, &str); 9] = [
+    ("WET", "Europe/Lisbon"), ("CET", "Europe/Brussels"), ("MET", "Europe/Brussels"), ("EET", "Europe/Athens"),
+    ("BST", "Asia/Dhaka"), ("IST", "Asia/Kolkata"), ("CTT", "Asia/Shanghai"), ("CST", "America/Chicago"),
+    ("PST", "America/Los_Angeles"),
+];
+
 static DATABASE: LazyLock<TimeZoneDatabase> = LazyLock::new(TimeZoneDatabase::bundled);
 
 /// Writes a `timestamptz` as PostgreSQL does in a session whose zone is `name`, if that zone is known.
@@ -38,6 +46,23 @@ pub fn zone_name(written: &str) -> Result<String> {
     }
     Zone::of_session(written)?;
     Ok(DATABASE.get(written).ok().and_then(|zone| zone.iana_name().map(String::from)).unwrap_or(written.to_uppercase()))
+}
+
+/// The name by which `AT TIME ZONE` knows the zone that has this `id` in Java. That takes an unknown id for UTC, and this refuses it.
+pub(crate) fn java_zone(id: &str) -> Result<String> {
+    static OFFSET: LazyLock<Regex> = LazyLock::new(|| form(r"(?-i)GMT([+-])(0?\d|1[0-5])(?::?([0-5]\d))?"));
+    if let Some(parts) = OFFSET.captures(id) {
+        let westwards = if &parts[1] == "+" { '-' } else { '+' };
+        return Ok(format!("{westwards}{}:{:02}", number(&parts, 2), number(&parts, 3)));
+    }
+    let is_alike = id.contains('/')
+        || matches!(&*id.to_ascii_uppercase(), "UTC" | "GMT" | "Z" | "ZULU")
+        || matches!(id, "EST" | "MST" | "JST");
+    let place = JAVA_PLACES.iter().find(|(short, _)| *short == id).map(|(_, place)| *place);
+    place.or(is_alike.then_some(id)).map(String::from).ok_or_else(|| {
+        let advice = "use a full name such as 'Europe/Berlin', or an offset such as 'GMT+08:00'";
+        SqlState::NOT_SUPPORTED.error(format!("convert_tz() does not know the time zone \"{id:.40}\"; {advice}"))
+    })
 }
 
 /// As in `+01` or `-03:30`.

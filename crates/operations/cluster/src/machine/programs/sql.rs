@@ -42,6 +42,8 @@ pub struct Planned {
     pub plan: String,
     /// The materialized views that come and go.
     pub views: Changes,
+    /// The unchanged views that this release would plan otherwise.
+    pub outdated: BTreeSet<String>,
     /// If it is staged: the new job by itself, and then the old.
     pub successors: Option<[Alone; 2]>,
 }
@@ -66,6 +68,12 @@ pub(crate) struct Running {
     pub parts: Option<String>,
 }
 
+/// What an operator is told of an upgrade's views. See [`Planned`].
+pub(crate) struct Views {
+    pub changes: Changes,
+    pub outdated: BTreeSet<String>,
+}
+
 /// Whether the job at `path` is written in SQL.
 pub fn is_sql(path: &Path) -> bool {
     path.extension().is_some_and(|extension| extension.eq_ignore_ascii_case("sql"))
@@ -84,13 +92,14 @@ pub(crate) async fn plan(
     statements: String,
     mut drops: BTreeSet<String>,
     Running { release, staging, version, parts }: Running,
-) -> Result<(Program, Changes, Option<Course>)> {
+) -> Result<(Program, Views, Option<Course>)> {
     let (digest, newest) = (digest_of_text(&statements), release.next.or(release.program));
     let previous = newest.as_ref().and_then(|it| it.plan.clone());
     drops.extend(previous.as_ref().map(|_| Changes::ANY_PART.to_owned()));
     let request = PlanRequest { statements, previous, release: release.id.0 + 1, drops: drops.clone(), version, parts };
     let answer = run("plan-sql", &request).await?.context("the statements are too complex to plan")?;
-    let Planned { plan, views, successors } = Question::answer_in(&answer).with_context(|| format!("in {path}"))?;
+    let Planned { plan, views, outdated, successors } =
+        Question::answer_in(&answer).with_context(|| format!("in {path}"))?;
     if let Some(view) = views.dropped.difference(&drops).next() {
         let is_word = view.chars().all(|it| it.is_ascii_alphanumeric() || it == '_');
         let option = if is_word { format!("--drop {view}") } else { weir_engine::drop_option(view) };
@@ -104,7 +113,7 @@ pub(crate) async fn plan(
             .map(|([new, old], serving)| Staged { forward: new.of(program.clone()), back: old.of(serving) });
         Course { revision, staged }
     });
-    Ok((program, views, course))
+    Ok((program, Views { changes: views, outdated }, course))
 }
 
 /// For each view of the stored `plan` that something else may read, by its table: a sentence that says what does.
