@@ -22,10 +22,10 @@
 
 **Fix.** From cluster version 4, `writer_of` starts from the topic. `release_unwritten_topics` runs with each checkpoint and each removal. It empties the list of a job whose established generation has no sink, and gives back each topic that has no record, no writer and no other job as its reader. So claims that version 3 has left behind go too.
 
-`CanOutput` refuses any other job's input, at every version, since it is only a query. `CanRead` is the one check of a program's inputs, for the first job and the added ones. `Upgrade` asks it, and so does `weir upgrade --check`, which used to pass all that this refuses.
+`CanOutput` refuses any other job's input, at every version, since it is only a query. `CanRead` is the one check of a program's inputs, for the first job and the added ones. `Upgrade` asks it, and so does `weir upgrade --check`, which used to pass all that this refuses. A staged upgrade tolerates only what the old job does until its switch, so the program that follows the switch is asked too.
 
 **Cost.** Each checkpoint walks the list of topics once. A job that builds on another must now be added after it. An upgrade of the first job can be refused because of an added job.
 
-**What is left.** A first job in Rust says what it tolerates only if it was built with this release.
+**What is left.** A first job in Rust says what it tolerates only if it was built with this release. And a strict job that is added while such an upgrade is staged is accepted, and keeps the topic strict after the switch.
 
 **Tests.** `catalog/src/jobs/tests/topics.rs` has one for each of the four.

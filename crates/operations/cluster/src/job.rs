@@ -26,6 +26,7 @@ use weir_catalog::job::{
 pub use weir_catalog::job::{Program, Release, Savepoint};
 use weir_catalog::jobs::{CanRead, JobId, Phase};
 use weir_catalog::ledger::Head;
+use weir_catalog::log::DeclareInputs;
 use weir_catalog::plan::{PlanRevision, ReadPlan};
 use weir_catalog::sessions::ListSessions;
 use weir_catalog::settings::Settings;
@@ -229,8 +230,10 @@ async fn prepare_and_ask(
     let question = Question::Check { build: spoken(site).await?, drops: program.drops.clone() };
     let check = async || ask::<stored::Fit>(site, &copy, &launch(site), &question).await;
     let stored::Fit { changes, inputs, .. } = check().await?;
-    if let Some(inputs) = inputs.filter(|_| site.known_plan().version >= ClusterVersion::FOURTH) {
-        site.query(CanRead(inputs)).await?.map_err(Refusal::Added)?;
+    if site.known_plan().version >= ClusterVersion::FOURTH {
+        for inputs in inputs.into_iter().chain(inputs_after_switch(site, course).await) {
+            site.query(CanRead(inputs)).await?.map_err(Refusal::Added)?;
+        }
     }
     let absent = distribute(&site, program).await?;
     let (digest, is_staged) = (program.digest.clone(), course.is_some_and(|it| it.staged.is_some()));
@@ -249,6 +252,16 @@ async fn prepare_and_ask(
     let (release, changes) =
         site.for_operator(intent, async |meta| stored::upgrade_on(meta, program, course, check).await).await?;
     Ok((Some(release), Upgraded { changes, ..upgraded }))
+}
+
+/// What a staged upgrade of the first job will need of its topics, if an added job might be in the way. Until its switch,
+/// which cannot be refused, it tolerates only what the old job does.
+async fn inputs_after_switch(site: JobSite<'_>, course: Option<&Course>) -> Option<DeclareInputs> {
+    let staged = course?.staged.as_ref().filter(|_| site.id.is_first() && !site.known_plan().jobs.is_empty())?;
+    let program = &staged.forward.program;
+    let question = Question::Check { build: spoken(site).await.ok()?, drops: program.drops.clone() };
+    // Whether it fits today's checkpoint is of no concern, since it will go on from a later one.
+    ask::<stored::Fit>(site, &Vouched::of_plan(program).ok()??, &launch(site), &question).await.ok()?.inputs
 }
 
 /// Has every machine copy the program. Fails if one that is alive cannot, and gives those that are not.

@@ -198,6 +198,21 @@ fn an_added_job_is_changed_backed_up_and_restored() {
 }
 
 #[test]
+fn the_first_job_is_not_upgraded_to_take_producers_that_an_added_job_keeps_out_not_even_by_stages() {
+    let mut site = shop();
+    site.run(
+        r#"sed "s/, repeats = 'allow'//" big.sql > strict.sql; add strict strict.sql
+        first() { view 'sales (shop int8, cents int8)' sales "totals AS SELECT shop, $1 AS n FROM sales GROUP BY shop"; }
+        first 'sum(cents)' > same.sql; first 'sum(cents + 1)' > staged.sql"#,
+    );
+    for options in ["same.sql", "same.sql --check", "staged.sql"] {
+        site.refuses(&format!("upgrade --job {options}"), "since the job `strict` reads it too");
+    }
+    site.run("weir job remove --dir data strict --delete; weir upgrade --dir data --job staged.sql");
+    site.answers(BOTH, "60|10");
+}
+
+#[test]
 fn a_job_that_outgrows_its_budget_stops_and_goes_on_once_that_is_raised() {
     let mut site = shop();
     site.run(
