@@ -23,6 +23,8 @@ The manual advises removing a job and adding it again. If the job was its topic'
 
 From cluster version 4 such a topic is *still strict*, until a broker sends `AllowRepeats` before it stores the first batch without sequence numbers. That batch waits for two more calls to the voters. A batch that an idempotent producer sends again in a new epoch ends it too, but only when the broker next reports its count.
 
+An independent test of this fix found a fault in it. Rules are kept by a topic's name, so after `weir topic undelete` the mark covered an older topic, which had taken repeats. A strict job was admitted, and counted them. Bringing a topic back now ends the mark (`a_topic_that_is_brought_back_is_not_strict_because_its_namesake_was` in `catalog/src/jobs/tests/topics.rs`).
+
 ## The bucket's endpoint could never change
 
 Only the first job's state was checked against a new bucket, so a cluster with added jobs refused any, and counted the endpoint as part of it. Merely allowing the endpoint would have been wrong, since it may lead to a copy that lacks an added job's objects. From cluster version 4 each job that has objects is asked too, and the command that changes the settings is refused if any job has gained an object since.

@@ -160,6 +160,8 @@ impl Command for UndeleteTopic {
         if plan.version >= ClusterVersion::FOURTH {
             // A job may have asked for its name to be kept for ever meanwhile, and does so only once.
             log.layout.rules.add_defaults(&name, &mut topic.config);
+            // What is known of the name's last topic says nothing of this one's producers.
+            log.allow_repeats(&name);
             topic.epochs.end_life();
             topic.lineage = Some(log.lineage_of(&name));
         }

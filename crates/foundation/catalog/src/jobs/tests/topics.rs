@@ -163,3 +163,17 @@ fn a_job_that_cannot_read_from_a_broker_moves_its_own_topics_from_there_for_a_wh
     fixture.change(Change::Tick);
     assert_eq!(leaders(&fixture), before);
 }
+
+#[test]
+fn a_topic_that_is_brought_back_is_not_strict_because_its_namesake_was() {
+    let (mut fixture, operator) = newest_cluster();
+    establish(&mut fixture, JobId::FIRST, &[]);
+    fixture.execute(operator, CreateTopic { name: "events".into(), partitions: 1, ..Default::default() }).unwrap();
+    fixture.execute(operator, DeleteTopic { first: PartitionId(1) }).unwrap();
+    let id = add(&mut fixture, "strict", reading("events", &[])).unwrap();
+    execute(&mut fixture, operator, id, RemoveJob { abandons_output: false }).unwrap();
+    let is_strict = |fixture: &Fixture| Survey.answer(&fixture.catalog).0.rules.is_still_strict("events");
+    assert!(is_strict(&fixture));
+    fixture.execute(operator, crate::log::UndeleteTopic(PartitionId(1))).unwrap();
+    assert!(!is_strict(&fixture));
+}
