@@ -8,6 +8,7 @@ use anyhow::ensure;
 use async_trait::async_trait;
 use futures::FutureExt;
 use futures::future::LocalBoxFuture;
+use weir_catalog::incarnations::ListGaps;
 use weir_catalog::job::RunningTime;
 use weir_catalog::ledger::CountRuns;
 use weir_engine::{CarrierSlot, Commit, Destination, Environment, Pipeline, Sink, Skip, Transaction};
@@ -99,13 +100,17 @@ impl Ledger {
         let ledger = || weir_ledger::Ledger::new(host.clone(), meta.clone(), store.clone());
         let sink: Rc<dyn Sink> = match &connections.postgres {
             Some(postgres) => {
-                let (realm, meta) = (meta.realm(), meta.clone());
+                let (realm, meta, catalog) = (meta.realm(), meta.clone(), meta.clone());
+                let skipped = move || {
+                    let catalog = catalog.clone();
+                    async move { catalog.query(ListGaps).await.skipped }.boxed_local()
+                };
                 let running_time = move || {
                     let meta = meta.clone();
                     async move { meta.query(RunningTime).await }.boxed_local()
                 };
                 let sink = PostgresSink::new(host, realm, postgres, settings, buffers.clone(), running_time);
-                Rc::new(sink.parking_in(store))
+                Rc::new(sink.parking_in(store).listing(skipped))
             }
             None => Rc::new(Tables {
                 ledger: if environment.has_rows_in_bucket() { ledger().bucket_first() } else { ledger() },

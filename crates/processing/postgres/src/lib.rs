@@ -28,7 +28,7 @@ use std::time::Duration;
 use anyhow::Result;
 use async_trait::async_trait;
 use futures::future::LocalBoxFuture;
-use weir_catalog::incarnations::Gaps;
+use weir_catalog::incarnations::{Gaps, LogGap};
 use weir_engine::connections::Postgres;
 use weir_engine::{Commit, Recovery, Settings, Sink, Skip, Transaction};
 use weir_ledger::{Epoch, Generation, RowBuffer, Store, TableSchema};
@@ -55,6 +55,10 @@ pub struct PostgresSink {
     /// As the last recovery found them.
     gaps: RefCell<Gaps>,
     running_time: Box<dyn Fn() -> LocalBoxFuture<'static, Duration>>,
+    /// Asks for the records that the job has skipped.
+    skipped: Option<Box<dyn Fn() -> LocalBoxFuture<'static, Vec<LogGap>>>>,
+    /// The checkpoint that the last recovery found, until a later one is published. Only a recovery skips records.
+    recovered_at: Cell<Option<Epoch>>,
     /// The running time at which this coordinator last published an epoch, unless the job has recovered since.
     published_at: Cell<Option<Duration>>,
     /// Runs on a coordinator, from its first epoch on.
@@ -87,6 +91,8 @@ impl PostgresSink {
             recovery,
             gaps,
             running_time: Box::new(running_time),
+            skipped: None,
+            recovered_at: Cell::new(None),
             published_at,
             scrub,
             buffers,
@@ -97,6 +103,17 @@ impl PostgresSink {
     /// Lets rows wait in `store`, if an epoch has more than fit in memory.
     pub fn parking_in(self, store: &Store) -> PostgresSink {
         PostgresSink { parking: Some(store.clone()), ..self }
+    }
+
+    /// Has `log_gaps` list the records that the job has `skipped`, from the first epoch that lacks them.
+    pub fn listing(self, skipped: impl Fn() -> LocalBoxFuture<'static, Vec<LogGap>> + 'static) -> PostgresSink {
+        PostgresSink { skipped: Some(Box::new(skipped)), ..self }
+    }
+
+    /// Those that `epoch` lacks, unless they are known to be listed.
+    async fn unlisted_skips(&self, epoch: Epoch) -> Vec<LogGap> {
+        let Some(skipped) = self.skipped.as_ref().filter(|_| self.recovered_at.get().is_some()) else { return vec![] };
+        skipped().await.into_iter().filter(|gap| gap.epoch <= epoch).collect()
     }
 
     fn schemas(&self) -> Vec<Arc<TableSchema>> {
@@ -177,7 +194,9 @@ impl Sink for PostgresSink {
         let check = async |session: &Session| {
             readiness::check_prepared(session, owner, transactions).await?;
             let (schema, schemas) = (&server.connection.schema, self.schemas());
-            setup::restore_views(session, schema, &schemas).await?;
+            if setup::restore_views(session, schema, &schemas).await? {
+                setup::tell_of_losses(session, schema, &schemas).await?;
+            }
             setup::guard_views(session, schema, &schemas).await?;
             session.run(&format!("SELECT offer('{owner}', {}, {})", first.generation.0, first.epoch.0)).await.map(drop)
         };
@@ -187,6 +206,7 @@ impl Sink for PostgresSink {
     async fn settle(&self, recovery: Recovery<'_>) -> Result<()> {
         self.workers.set(recovery.workers);
         self.published_at.set(None);
+        self.recovered_at.set(Some(recovery.epoch));
         self.gaps.replace(recovery.gaps.clone());
         self.decided.set(recovery.transactions.first().copied());
         let schema = &self.server.connection.schema;
@@ -208,17 +228,18 @@ impl Sink for PostgresSink {
             if let Some(decided) = self.decided.get() {
                 recovery::take_back(session, &self.owner, generation, decided).await?;
             }
-            setup::note_gaps(session, schema, &gaps, &schemas).await?;
+            setup::note_gaps(session, &gaps).await?;
             setup::restore_views(session, schema, &schemas).await?;
             setup::declare(session, schema, &schemas).await?;
+            setup::tell_of_losses(session, schema, &schemas).await?;
             setup::guard_views(session, schema, &schemas).await
         };
         self.server.call(&self.owner.coordinator(), fence).await
     }
 
     async fn commit(&self, commit: Commit<'_>) -> Result<()> {
-        // It is asked before the call, which would take a wait for the voters for a silence of the server.
-        let now = (self.running_time)().await;
+        // They are asked before the call, which would take a wait for the voters for a silence of the server.
+        let (now, skipped) = futures::join!((self.running_time)(), self.unlisted_skips(commit.epoch));
         let publish = async |session: &Session| {
             let prepared = list_prepared(session, &self.owner).await?;
             for &transaction in commit.transactions.iter().filter(|transaction| prepared.contains(transaction)) {
@@ -231,9 +252,12 @@ impl Sink for PostgresSink {
                 session.run(&format!("UPDATE job SET is_decided = true WHERE {offer}")).await?;
             }
             // The check comes second, in the same transaction, since publishing holds the tables' locks by then.
-            session.run(&format!("{}; {}", self.publication(commit, now), readiness::CHECK_SHAPES)).await.map(drop)
+            let (publication, listing) = (self.publication(commit, now), setup::listing_of(&skipped));
+            session.run(&format!("{publication}; {listing} {}", readiness::CHECK_SHAPES)).await.map(drop)
         };
-        self.server.call(&self.owner.coordinator(), publish).await
+        self.server.call(&self.owner.coordinator(), publish).await?;
+        self.recovered_at.update(|found| found.filter(|&found| commit.epoch <= found));
+        Ok(())
     }
 
     async fn abort_before(&self, generation: Generation) -> Result<()> {

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use anyhow::{Result, anyhow, ensure};
-use weir_catalog::incarnations::Gaps;
+use weir_catalog::incarnations::{Gaps, LogGap};
 use weir_ledger::TableSchema;
 
 use crate::names::{Owner, array, list, private_schema, quote};
@@ -84,38 +84,50 @@ pub(crate) async fn is_claimed(session: &Session, schema: &str) -> Result<bool> 
     Ok(!session.run(&format!("SELECT to_regclass('{}.job')", private_schema(schema))).await?[0][0].is_empty())
 }
 
-/// Copies `gaps`, after the fence.
-pub(crate) async fn note_gaps(session: &Session, schema: &str, gaps: &Gaps, tables: &[Arc<TableSchema>]) -> Result<()> {
+/// Copies `gaps`, after the fence. Takes out the rows of any other restore, which has never published an epoch here.
+pub(crate) async fn note_gaps(session: &Session, gaps: &Gaps) -> Result<()> {
     session.run(GAPS).await?;
-    let noted: usize = session.run("SELECT count(*) FROM lost_epochs").await?[0][0].parse()?;
-    if noted < gaps.epochs.len() {
-        // The views of 0.1.0 do not look at that table.
-        let known = session.run(KNOWN_TABLES).await?;
-        let made = tables.iter().filter(|table| table.is_keyed() && matches!(is_new(table, &known), Ok(false)));
-        let views: String = made.flat_map(|table| View::of(table)).map(|view| view.replace(schema)).collect();
-        let lasts = array("bigint", gaps.epochs.iter().map(|gap| gap.next.0 - 1));
-        session.run(&format!("{views} INSERT INTO lost_epochs SELECT unnest({lasts}) ON CONFLICT DO NOTHING")).await?;
+    if !gaps.epochs.is_empty() {
+        let nexts = array("bigint", gaps.epochs.iter().map(|gap| gap.next.0));
+        let note = format!(
+            "INSERT INTO lost_epochs SELECT unnest({nexts}) - 1 ON CONFLICT DO NOTHING;
+            DELETE FROM log_gaps WHERE epoch <> ALL ({nexts}) AND epoch > (SELECT coalesce(max(epoch), 0) FROM epochs)"
+        );
+        session.run(&note).await?;
     }
-    if gaps.offsets.is_empty() {
-        return Ok(());
-    }
-    let rows = list(gaps.offsets.iter().map(|gap| {
-        format!(
-            "({}, {}, {}, {}, {})",
-            quote(&gap.topic),
-            gap.partition,
-            gap.first_offset,
-            gap.next_offset,
-            gap.epoch.0
-        )
+    session.run(&listing_of(&gaps.offsets)).await.map(drop)
+}
+
+/// The statement that adds to `log_gaps` those of `gaps` that it lacks. It is empty if there are none.
+pub(crate) fn listing_of(gaps: &[LogGap]) -> String {
+    let rows = list(gaps.iter().map(|LogGap { topic, partition, first_offset, next_offset, epoch }| {
+        format!("({}, {partition}, {first_offset}, {next_offset}, {})", quote(topic), epoch.0)
     }));
-    session.run(&format!("INSERT INTO log_gaps VALUES {rows} ON CONFLICT DO NOTHING")).await.map(drop)
+    if gaps.is_empty() { rows } else { format!("INSERT INTO log_gaps VALUES {rows} ON CONFLICT DO NOTHING;") }
+}
+
+/// Once epochs are lost, replaces the views of `tables` that would not tell their readers.
+pub(crate) async fn tell_of_losses(session: &Session, schema: &str, tables: &[Arc<TableSchema>]) -> Result<()> {
+    let unaware = format!(
+        "SELECT relname FROM pg_class WHERE EXISTS (SELECT FROM lost_epochs)
+        AND relnamespace = to_regnamespace('\"{schema}\"') AND relkind = 'v' AND NOT EXISTS (
+            SELECT FROM pg_rewrite JOIN pg_depend ON classid = 'pg_rewrite'::regclass AND objid = pg_rewrite.oid
+            WHERE ev_class = pg_class.oid AND refclassid = 'pg_class'::regclass AND refobjid = 'lost_epochs'::regclass
+        )"
+    );
+    let unaware = session.run(&unaware).await?;
+    let views = tables.iter().map(|table| View::of_changes_after_loss(table));
+    for view in views.filter(|view| unaware.iter().any(|row| row[0] == view.name)) {
+        session.run(&view.replace(schema)).await?;
+    }
+    Ok(())
 }
 
 /// Makes again the views that somebody has dropped, and their schema. The tables behind them have lost nothing.
 ///
 /// They get no grants. The server keeps no trace of those that they had last, and any others might be too many.
-pub(crate) async fn restore_views(session: &Session, schema: &str, tables: &[Arc<TableSchema>]) -> Result<()> {
+/// Says whether any view was missing.
+pub(crate) async fn restore_views(session: &Session, schema: &str, tables: &[Arc<TableSchema>]) -> Result<bool> {
     let make = async |creation: String, object: String, rights: String| {
         let revoke = include_str!("revoke.sql").replace("{object}", &object).replace("{rights}", &rights);
         session.run(&(creation + &revoke)).await?;
@@ -134,12 +146,13 @@ pub(crate) async fn restore_views(session: &Session, schema: &str, tables: &[Arc
     let known = session.run(KNOWN_TABLES).await?;
     let made = tables.iter().filter(|table| matches!(is_new(table, &known), Ok(false)));
     let views = made.flat_map(|table| View::of(table)).chain(View::of_epochs());
-    for view in views.filter(|view| !present.iter().any(|row| row[0] == view.name)) {
+    let missing = Vec::from_iter(views.filter(|view| !present.iter().any(|row| row[0] == view.name)));
+    for view in &missing {
         let object = format!("\"{schema}\".\"{}\"", view.name);
         let rights = format!("SELECT relacl FROM pg_class WHERE oid = to_regclass('{object}')");
         make(view.create(schema), object, rights).await?;
     }
-    Ok(())
+    Ok(!missing.is_empty())
 }
 
 /// Has the server refuse to drop the views of `tables` and of the epochs, unless it is told to `CASCADE`.

@@ -10,6 +10,9 @@ use crate::names::list;
 /// The server passes writes through a view of just one table. This second one prevents that, and costs a query nothing.
 const READ_ONLY: &str = "(SELECT) AS _read_only";
 
+/// A condition: the reader has not asked to do without the changes that are gone.
+const IS_STRICT: &str = "current_setting('weir.expired_changes', true) IS DISTINCT FROM 'skip'";
+
 /// Tells whether a table that exists is the one that the job declares.
 pub(crate) fn definition(table: &TableSchema) -> String {
     let columns = list(table.columns.iter().map(|column| declaration(column, column.nullable)));
@@ -34,31 +37,42 @@ impl View {
 
     pub fn of(table: &TableSchema) -> Vec<View> {
         let (own, columns) = (&table.name, list(table.columns.iter().map(name)));
-        let deleted = if table.deletes { ", deleted" } else { "" };
-        let changes = format!(
-            "SELECT {columns}, epoch{deleted} FROM {own}_changes, {READ_ONLY} WHERE epoch <= (SELECT head FROM job)"
-        );
         if !table.is_keyed() {
-            return vec![View { name: own.clone(), query: changes }];
+            return vec![View { name: own.clone(), query: published_changes(table) }];
         }
         let mut current = format!("SELECT {columns}, epoch FROM {own}_rows, {READ_ONLY}");
         if let Some([short, long]) = by_length(table) {
             current = format!("{current} WHERE {short} UNION ALL {current} WHERE {long}");
         }
-        vec![
-            View { name: format!("{own}_changes"), query: format!("{} {changes}", expired_rows(table)) },
-            View { name: own.clone(), query: current },
-        ]
+        vec![View::of_changes_after_loss(table), View { name: own.clone(), query: current }]
+    }
+
+    /// The view by which readers follow `table`, in the form that fails a reader who has seen a lost epoch.
+    ///
+    /// A table without a key gets this form only after a loss, since the server cannot scan it in parallel.
+    pub fn of_changes_after_loss(table: &TableSchema) -> View {
+        let (name, guard) = match table.is_keyed() {
+            true => (format!("{}_changes", table.name), expired_rows(table)),
+            false => (table.name.clone(), ends_of_gaps(table)),
+        };
+        View { name, query: format!("{guard} {}", published_changes(table)) }
     }
 
     pub fn create(&self, schema: &str) -> String {
         format!(r#"CREATE VIEW "{schema}"."{}" AS {};"#, self.name, self.query)
     }
 
-    /// Its grants stay.
+    /// Its grants stay. This fails if the view is missing, which would otherwise get those of default privileges.
     pub fn replace(&self, schema: &str) -> String {
-        format!(r#"CREATE OR REPLACE VIEW "{schema}"."{}" AS {};"#, self.name, self.query)
+        let view = format!(r#""{schema}"."{}""#, self.name);
+        format!("SELECT FROM {view} WHERE false; CREATE OR REPLACE VIEW {view} AS {};", self.query)
     }
+}
+
+fn published_changes(table: &TableSchema) -> String {
+    let (own, columns) = (&table.name, list(table.columns.iter().map(name)));
+    let deleted = if table.deletes { ", deleted" } else { "" };
+    format!("SELECT {columns}, epoch{deleted} FROM {own}_changes, {READ_ONLY} WHERE epoch <= (SELECT head FROM job)")
 }
 
 pub(crate) fn create(schema: &str, table: &TableSchema) -> String {
@@ -85,11 +99,34 @@ fn expired_rows(table: &TableSchema) -> String {
     let cell = |column: &ColumnSchema| format!("expired(epoch)::{} AS {}", type_name(column), name(column));
     let deleted = if table.deletes { ", expired(epoch)::boolean AS deleted" } else { "" };
     let cells = list(table.columns.iter().map(cell));
-    let is_strict = "current_setting('weir.expired_changes', true) IS DISTINCT FROM 'skip'";
     format!(
         "SELECT {cells}, epoch{deleted} FROM epochs
-        WHERE {is_strict} AND epoch <= (SELECT trimmed FROM job) AND expired(epoch) IS NULL
-        UNION ALL SELECT {cells}, epoch{deleted} FROM lost_epochs WHERE {is_strict} AND expired(epoch) IS NULL
+        WHERE {IS_STRICT} AND epoch <= (SELECT trimmed FROM job) AND expired(epoch) IS NULL
+        UNION ALL SELECT {cells}, epoch{deleted} FROM lost_epochs WHERE {IS_STRICT} AND expired(epoch) IS NULL
+        UNION ALL"
+    )
+}
+
+/// A row for the first and for the last epoch of each gap, neither of which can be returned.
+///
+/// A table without a key may be read whole, so only a reader whose condition begins inside a gap must fail. Such a
+/// condition lets the gap's last epoch through, and not its first. The first leaves a note for the last in a setting.
+/// The other cells are volatile, which keeps the server from applying the reader's conditions on them to these rows.
+fn ends_of_gaps(table: &TableSchema) -> String {
+    let cells = table.columns.iter().map(|it| format!("random()::text::{} AS {}", type_name(it), name(it)));
+    let (cells, deleted) = (list(cells), if table.deletes { ", random()::text::boolean AS deleted" } else { "" });
+    let note = |value: &str| format!("set_config('weir.passed_gap', {value}, true) IS NULL");
+    let (clear, leave) = (note("''"), note("(_place + 1)::text"));
+    format!(
+        "SELECT {cells}, epoch{deleted} FROM unnest(ARRAY(
+            SELECT unnest(ARRAY[(SELECT coalesce(max(epoch), 0) + 1 FROM epochs WHERE epoch < _gap.epoch), _gap.epoch])
+            FROM lost_epochs AS _gap
+        )) WITH ORDINALITY AS _end (epoch, _place)
+        WHERE {IS_STRICT} AND NOT (SELECT {clear}) AND CASE
+            WHEN _place % 2 = 1 THEN {leave}
+            WHEN current_setting('weir.passed_gap') = _place::text THEN {clear}
+            ELSE expired(epoch) IS NULL
+        END
         UNION ALL"
     )
 }

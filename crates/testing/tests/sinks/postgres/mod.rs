@@ -9,6 +9,7 @@ mod hazards;
 mod readiness;
 mod recovery;
 mod refusals;
+mod restores;
 mod roles;
 mod tables;
 mod views;
