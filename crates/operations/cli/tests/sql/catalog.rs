@@ -70,6 +70,8 @@ fn its_rows_are_those_of_postgresql() {
         "SELECT nullif('pg_class'::regclass, 0), relid::regclass FROM pg_statio_all_tables WHERE relname = 'kinds'",
         &format!("SELECT n = '{0}y', n IN ('a', '{0}y'), n = '{0}y'::varchar FROM (SELECT '{0}z'::name AS n) q", "x".repeat(63)),
         "SELECT 'one '\n  'string', count(*), min(word) FROM pg_get_keywords()",
+        "SELECT pg_partition_ancestors('kinds') UNION ALL VALUES ('kinds'::regclass)",
+        "SELECT * FROM pg_available_extensions() AS known (name, version, comment) WHERE name = 'none'",
         "SELECT 'abc'::\"char\", repeat('é', 40)::name, current_schemas(true), (current_user::name)[0], acldefault('c', 10)",
         "SELECT has_column_privilege('kinds', 'flag', 'select'), has_schema_privilege(current_user, 'public', 'usage'),
          has_database_privilege('weir', 'connect'), has_table_privilege(12345, 'select'), pg_has_role('weir', 'member')",

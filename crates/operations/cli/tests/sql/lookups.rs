@@ -150,6 +150,21 @@ fn names_mean_what_they_do_on_the_general_path() {
 }
 
 #[test]
+fn values_in_parentheses_or_in_a_call_of_cast_take_the_short_path_too() {
+    let fixture = Fixture::small();
+    let (mut client, meter) = (fixture.client(), fixture.current(2)[7].id);
+    let spellings = ["('?'::int8)", "('?')::int8", "(?)", "CAST('?' AS bigint)", "(CAST('?' AS int8))"];
+    for (done, spelling) in (1..).zip(spellings) {
+        let [meter, offset] = [meter, 199].map(|number| spelling.replace('?', &number.to_string()));
+        let sql = format!("SELECT readings FROM held WHERE meter = {meter} ORDER BY readings, readings DESC");
+        assert_eq!((client.row(&sql), lookups(&mut client)), ("3".into(), done));
+        assert_eq!(client.row(&format!("SELECT weir.wait_for(('readings'), ('0'::int4), {offset})")), "2");
+    }
+    assert_eq!(client.row(&format!("SELECT readings FROM held WHERE meter = ({meter} - 1) + 1")), "3");
+    assert!(client.query("SELECT readings FROM held WHERE meter = CAST(1)").error.is_some());
+}
+
+#[test]
 fn thousands_of_connections_share_a_backend_and_none_sees_an_old_epoch() {
     let mut fixture = Fixture::small();
     let mut clients = Vec::from_iter((0..5000).map(|_| fixture.client()));

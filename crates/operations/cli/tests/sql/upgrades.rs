@@ -42,6 +42,11 @@ fn what_was_prepared_before_reads_no_column_as_another() {
     };
     assert_eq!([run("moved").state(), run("retyped").state()], ["0A000"; 2]);
     assert_eq!(run("same").rows, ["120"]);
+    // A driver sends a format for each column that it was told of.
+    for (name, state) in [("moved", "0A000"), ("same", "08P01")] {
+        client.send('B', format!("\0{name}\0\0\0\0\0\0\x03\0\x01\0\x01\0\x01").as_bytes());
+        assert_eq!(client.pipeline(&[]).state(), state);
+    }
     client.fails("SELECT wh FROM mine", "0A000");
     client.fails("TABLE halves", "0A000");
 }

@@ -69,7 +69,9 @@ impl Binder<'_> {
                 one(series(&[bound("array_lower")?, bound("array_upper")?].map(|it| it.expect("it exists")))?)
             }
             ("string_to_table", _) => one(Typed::call("string_to_array", Form::Function, arguments.into())?),
-            ("pg_listening_channels", []) => self.catalog_call(name, arguments)?.map_or(Ok(None), one),
+            ("pg_listening_channels", []) | ("pg_partition_ancestors", [_]) => {
+                self.catalog_call(name, arguments)?.map_or(Ok(None), one)
+            }
             ("information_schema._pg_expandarray", [array]) => {
                 let values = List::of(Some("x"), array.clone())?;
                 let positions = List::ordinality(std::slice::from_ref(&values))?;

@@ -296,7 +296,16 @@ impl Connection {
     ) -> Result<(), Failure> {
         self.named.make_room_for_portal(&name)?;
         let cursor = match &prepared.statement {
-            Some(statement) => self.open(statement, &mut request).await?,
+            Some(statement) => match self.open(statement, &mut request).await {
+                // The client has counted its formats by the columns that it was told of, and may know how to prepare again.
+                Err(Failure::Statement(error)) if error.state == SqlState::PROTOCOL_VIOLATION => {
+                    if let Ok((_, Some(columns))) = Box::pin(self.describe(statement, prepared.types.clone())).await {
+                        prepared.check_shape(&columns)?;
+                    }
+                    return Err(error.into());
+                }
+                outcome => outcome?,
+            },
             None => None,
         };
         let columns = cursor.as_ref().map_or(&[][..], |cursor| &cursor.columns);

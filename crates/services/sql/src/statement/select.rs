@@ -187,21 +187,31 @@ fn list(words: &mut Words, end: &str) -> Option<Vec<Operand>> {
     words.list(",", operand).filter(|_| words.take(end))
 }
 
+/// A driver that writes its parameters into the text puts them in parentheses, as in `('3'::int4)`.
 fn operand(words: &mut Words) -> Option<Operand> {
+    let (is_enclosed, is_call) = (words.take("("), words.take("cast ("));
     let source = match words.rest.first()?.token {
         Token::Placeholder(_) => Source::Parameter(words.read(parameter)?),
         Token::SingleQuotedString(text) if !text.contains('\\') => Source::Text(words.string()?),
         _ => Source::Number(words.number()?),
     };
-    if !words.take("::") {
-        return Some(Operand { source, cast: None });
+    let is_closed = is_enclosed && !is_call && words.take(")");
+    let mut cast = None;
+    if words.take(if is_call { "as" } else { "::" }) {
+        // The cast comes before the sign, and fails for the lowest number of its type.
+        if matches!(&source, Source::Number(number) if number.starts_with('-')) {
+            return None;
+        }
+        let class = if words.take("timestamp with time zone") { Class::Time } else { Class::named(&words.name()?)? };
+        cast = Some((class, words.take("[ ]")));
     }
-    // The cast comes before the sign, and fails for the lowest number of its type.
-    if matches!(&source, Source::Number(number) if number.starts_with('-')) {
-        return None;
+    if is_call {
+        cast.and_then(|_| words.expect(")"))?;
     }
-    let class = if words.take("timestamp with time zone") { Class::Time } else { Class::named(&words.name()?)? };
-    Some(Operand { source, cast: Some((class, words.take("[ ]"))) })
+    if is_enclosed && !is_closed {
+        words.expect(")")?;
+    }
+    Some(Operand { source, cast })
 }
 
 fn parameter(token: &Token) -> Option<usize> {

@@ -78,6 +78,7 @@ static FUNCTIONS: &[(&str, Body)] = &[
     ("pg_get_triggerdef text oid / bool", NOTHING),
     ("pg_get_ruledef text oid / bool", NOTHING),
     ("pg_get_partkeydef text oid", NOTHING),
+    ("pg_partition_ancestors _regclass regclass", NOTHING),
     ("pg_get_partition_constraintdef text oid", NOTHING),
     ("pg_get_statisticsobjdef text oid", NOTHING),
     ("pg_get_statisticsobjdef_columns text oid", NOTHING),

@@ -56,6 +56,7 @@ OR relnamespace = 'information_schema'::regnamespace AND relname = ANY (string_t
     'role_table_grants routines schemata sequences table_constraints table_privileges tables triggers views', ' '))
 ORDER BY relnamespace, relname;
 
+SELECT '# 0 f pg_catalog pg_available_extensions() name:name default_version:text comment:text';
 SELECT '# 0 f pg_catalog pg_get_keywords() word:text catcode:char barelabel:bool catdesc:text baredesc:text';
 COPY (SELECT * FROM pg_get_keywords()) TO STDOUT;
 SELECT '# 0 f - others name:text';
