@@ -230,6 +230,9 @@ fn tell_outcome(Restored { summary, succession, own_group, is_doubted, awaits_up
     warn_unless_whole(summary);
     match succession {
         Some(Succession::NothingLost) => say!("It is final, so nothing is lost, and no offset or epoch jumps.")?,
+        Some(Succession::AfterLoss) if summary.end_offsets.is_empty() => {
+            say!("All that came later is given up, and offsets and epochs jump.")?
+        }
         Some(Succession::AfterLoss) => say!(
             "All that came later is given up, and offsets and epochs jump. Have the producers send again what lay at or \
              after those offsets."

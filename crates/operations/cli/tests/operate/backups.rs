@@ -315,8 +315,9 @@ fn a_job_on_apache_kafka_reads_again_what_came_after_its_backup() {
     await_rejects("live", "0\n1");
     site.destroy("live");
     java.run("send - readings 0 third");
-    site.weir("restore --dir new --from backup");
+    assert!(!site.weir("restore --dir new --from backup").contains("send again"));
     await_rejects("new", "0\n1\n2");
+    assert_eq!(site.ask("new", "SELECT count(*) FROM log_gaps WHERE topic = 'readings'").unwrap(), "0");
 }
 
 #[test]

@@ -50,7 +50,7 @@ impl LocalCluster {
         _ = std::fs::remove_file(self.dir.join(machine::UNFINISHED_FILE));
         let started = self.start_missing()?;
         self.wait_for_machines(&started, job_waits, &mut check, |status| status.unready_stores == 0)?;
-        if self.config.settings.job.is_none() {
+        if self.config.settings.job.is_none() && self.config.connections.kafka.is_none() {
             self.create_topics()?;
         }
         let mut status = self.wait_for_machines(&started, job_waits, &mut check, |status| {

@@ -25,7 +25,7 @@ fn the_page_shows_the_job_and_names_the_database_that_is_down() {
     browser.wait_for("h1", "All is well");
     browser.wait_for("#checkpoints tbody", "worker 0 of m1");
     browser.wait_for("#graph .source", "readings");
-    browser.wait_for("#topics tbody", "readings");
+    browser.wait_for("#topics", "The log has no topic");
     assert_eq!(browser.complaints(), Vec::<String>::new());
     assert!(super::run(&browser, "SELECT 1").contains("ask that server"));
 
