@@ -114,3 +114,21 @@ fn a_topic_takes_no_notice_of_a_job_that_reads_its_namesake_in_apache_kafka() {
     assert_eq!(site.run(&format!("KAFKA={own_log}; sell 0 5 6 7 8 9; ask 'SELECT count(*) FROM log.sales'")), "5");
     site.make_sales(1, true);
 }
+
+#[test]
+fn wait_for_goes_by_the_topic_in_apache_kafka_and_not_by_its_namesake() {
+    let broker = Broker::start();
+    broker.java_client().run(r#"create sales 2; send - sales 0 {"n":1} {"n":2}"#);
+    let mut site = Site::start(SALES, Some(broker.address.to_string()));
+    assert_eq!(site.run("await 'SELECT sum FROM total' 3"), "3");
+    let wait_for = |site: &mut Site, place: &str| {
+        site.run(&format!(r#"ask "SET statement_timeout = '60s'; SELECT weir.wait_for('sales', {place})""#))
+    };
+    site.make_sales(3, false);
+
+    site.run("weir backup --dir data --to copy; weir down --dir data; rm -r data");
+    site.run("weir restore --dir data --from copy --take-over --machines 1; connect");
+    assert_eq!(site.run("await 'SELECT count(*) FROM log_gaps' 3"), "3");
+    let epoch = wait_for(&mut site, "0, 1");
+    assert!(epoch.parse::<u64>().is_ok(), "{epoch}");
+}

@@ -7,7 +7,7 @@ use std::collections::HashMap;
 use std::sync::Arc;
 
 use crate::engine::{Request, Rows};
-use crate::source::Version;
+use crate::source::{Admitted, Version};
 use crate::values::Column;
 
 /// The most bytes that a request and its answer may have together.
@@ -23,27 +23,28 @@ pub(crate) struct Answer {
 
 /// When it is full it starts afresh. That costs a poller one more run of its query, as every new epoch does anyway.
 #[derive(Default)]
-pub(crate) struct Cache(HashMap<Request, (Version, Answer)>);
+pub(crate) struct Cache(HashMap<Request, (Version, Answer, Admitted)>);
 
 impl Cache {
-    pub fn get(&self, version: &Version, request: &Request) -> Option<Answer> {
+    /// The answer comes with the tables that were read for it.
+    pub fn get(&self, version: &Version, request: &Request) -> Option<(Answer, Admitted)> {
         Self::may_keep(request)
             .then(|| self.0.get(request))?
-            .filter(|(cached, _)| cached == version)
-            .map(|(_, answer)| answer.clone())
+            .filter(|(cached, ..)| cached == version)
+            .map(|(_, answer, tables)| (answer.clone(), tables.clone()))
     }
 
     pub fn may_keep(request: &Request) -> bool {
         request.size() <= LARGEST_ENTRY
     }
 
-    pub fn insert(&mut self, version: Version, request: Request, answer: Answer) {
+    pub fn insert(&mut self, version: Version, request: Request, answer: Answer, tables: Admitted) {
         if request.size() + answer.rows.messages.len() > LARGEST_ENTRY {
             return;
         }
         if self.0.len() >= MAX_ENTRIES {
             self.0.clear();
         }
-        self.0.insert(request, (version, answer));
+        self.0.insert(request, (version, answer, tables));
     }
 }

@@ -25,6 +25,7 @@ mod quota;
 mod session;
 mod source;
 mod statement;
+mod thread_share;
 mod values;
 mod variables;
 pub mod views;
@@ -56,7 +57,7 @@ pub async fn serve(host: Host, meta: Meta, store: Store, settings: Settings) -> 
     settings.metrics.most_connections.set(settings.max_connections as i64);
     let reader = Reader::new(host.clone(), meta.clone(), store);
     reader.keep_for_lookups(settings.lookup_bytes);
-    let source = Source::new(host.clone(), meta, reader.clone());
+    let source = Source::new(host.clone(), meta, reader.clone(), settings.find_kafka);
     let threads = tokio::runtime::Handle::current();
     let offload: Offload = Arc::new(move |work| drop(threads.spawn_blocking(work)));
     let maintenance = weir_ledger::Settings { offload: Some(offload), ..Default::default() };
@@ -93,7 +94,12 @@ pub struct Settings {
     pub hold_limit: Duration,
     /// Where it counts.
     pub metrics: Metrics,
+    /// `weir.wait_for` asks that cluster whether a partition exists.
+    pub find_kafka: FindKafka,
 }
+
+/// Finds among a cluster's settings the Apache Kafka that its job reads, if there is one.
+pub type FindKafka = fn(&weir_catalog::settings::Settings) -> Option<weir_kafka::OutsideKafka>;
 
 impl Settings {
     /// The defaults.
@@ -113,6 +119,7 @@ impl Settings {
             planning_limit: Duration::from_secs(5),
             hold_limit: Duration::from_secs(3600),
             metrics: Metrics::default(),
+            find_kafka: |_| None,
         }
     }
 }

@@ -1,6 +1,7 @@
 //! What all of a node's connections share.
 
 use std::cell::RefCell;
+use std::pin::pin;
 use std::rc::Rc;
 
 use weir_runtime::{Host, Task};
@@ -36,12 +37,13 @@ impl Node {
     /// Starts to answer `request` from `view`.
     pub async fn open(&self, request: Request, view: Rc<View>, quota: Rc<Quota>) -> Result<Cursor> {
         let (cache, version) = (self.cache.clone(), view.version());
-        if let Some(answer) = cache.borrow().get(&version, &request) {
+        if let Some((answer, tables)) = cache.borrow().get(&version, &request) {
+            tables.borrow().iter().try_for_each(|name| view.admit_to(name))?;
             return Ok(Cursor::over(answer));
         }
-        let key = Cache::may_keep(&request).then(|| request.clone());
+        let (key, tables) = (Cache::may_keep(&request).then(|| request.clone()), view.admitted.clone());
         let running = Running::start(&self.host, self.backends.clone(), Work::Run(request), view, quota);
-        let remember = key.map(|key| move |answer| cache.borrow_mut().insert(version, key, answer));
+        let remember = key.map(|key| move |answer| cache.borrow_mut().insert(version, key, answer, tables));
         Cursor::follow(running, remember).await
     }
 
@@ -55,7 +57,8 @@ impl Node {
     ) -> Result<Option<Cursor>> {
         let contents = view.contents();
         let Some(plan) = self.plan(select, request, view, &contents, quota).await? else { return Ok(None) };
-        let Some(mut answer) = plan.run(select, request, view, &contents).await? else { return Ok(None) };
+        let work = pin!(plan.run(select, request, view, &contents));
+        let Some(mut answer) = quota.thread.run(&self.host, work).await? else { return Ok(None) };
         let reservation = quota.reserve_answer(answer.rows.messages.len())?;
         if reservation.num_permits() > 0 {
             answer.rows.messages = charged(answer.rows.messages, reservation);

@@ -7,6 +7,7 @@ use bytes::Bytes;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, SemaphorePermit};
 
 use crate::error::{Result, SqlState};
+use crate::thread_share::ThreadShare;
 
 /// For prepared statements, portals, savepoints, and rows that wait to be sent. What queries compute with is counted apart.
 const KEPT_BYTES: usize = 256 << 20;
@@ -31,6 +32,7 @@ pub(crate) struct Quota {
     reads: Semaphore,
     tokenizer: Arc<Semaphore>,
     long_messages: Arc<Semaphore>,
+    pub thread: ThreadShare,
 }
 
 /// Bytes that count against a quota until this is dropped.
@@ -52,6 +54,7 @@ impl Quota {
             reads: Semaphore::new(READS_AT_ONCE),
             tokenizer: Arc::new(Semaphore::new(1)),
             long_messages: Arc::new(Semaphore::new(LONG_MESSAGES)),
+            thread: ThreadShare::default(),
         }
     }
 

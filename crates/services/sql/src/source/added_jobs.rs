@@ -47,6 +47,7 @@ impl View {
         let view = View {
             host: self.host.clone(),
             visitor: self.visitor.clone(),
+            admitted: self.admitted.clone(),
             views: self.views_of(schema, &snapshot).await?,
             snapshot: Rc::new(snapshot),
             log: self.log.unread(),

@@ -12,6 +12,7 @@ mod filters;
 mod floors;
 mod log;
 mod lookup;
+mod outside;
 mod patience;
 mod resolved;
 mod rights;
@@ -22,7 +23,7 @@ mod table;
 mod waiting;
 
 use std::cell::RefCell;
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::fmt;
 use std::rc::Rc;
 use std::sync::Arc;
@@ -46,6 +47,7 @@ pub(crate) use self::expired_rows::FloorGuard;
 pub(crate) use self::log::LogSnapshot;
 use self::log::{Log, LogSurvey, Stretch};
 pub(crate) use self::lookup::{Arguments, Plan, Plans};
+use self::outside::OutsideTopics;
 use self::patience::Patience;
 use self::sharing::{Latest, Rounds};
 use self::shown::ViewRelation;
@@ -71,15 +73,21 @@ pub(crate) struct Source {
     /// The last ones that differed. Equal ones are the same object, so that they are quick to compare.
     distinct_views: RefCell<StoredViews>,
     waiters: Waiters,
+    outside: OutsideTopics,
 }
 
 /// The job's materialized views, if the cluster has ever run a job in SQL.
 type StoredViews = Option<Arc<Directory>>;
 
+/// The names of tables, as rights have them.
+pub(crate) type Admitted = Rc<RefCell<BTreeSet<String>>>;
+
 /// What one statement reads: all tables at one epoch, by the settings of that moment.
 pub(crate) struct View {
     host: Host,
     visitor: Rc<Visitor>,
+    /// The tables that a backend has been let read, also through the views of added jobs.
+    pub admitted: Admitted,
     pub snapshot: Rc<Snapshot>,
     views: StoredViews,
     log: Log,
@@ -104,12 +112,12 @@ pub(crate) struct Version {
 }
 
 impl Source {
-    pub fn new(host: Host, meta: Meta, reader: Reader) -> Self {
-        let own = meta.clone();
+    pub fn new(host: Host, meta: Meta, reader: Reader, find_kafka: crate::FindKafka) -> Self {
+        let (own, outside) = (meta.clone(), OutsideTopics::new(&host, &meta, find_kafka));
         let snapshots = Rounds::new(&host, HEAD_PATIENCE, async move || reader.snapshot().await);
         let surveys = Rounds::new(&host, HEAD_PATIENCE, async move || LogSurvey::take(&own).await);
         let (latest_added_views, latest_views, distinct_views, waiters) = Default::default();
-        Self { host, meta, snapshots, surveys, latest_added_views, latest_views, distinct_views, waiters }
+        Self { host, meta, snapshots, surveys, latest_added_views, latest_views, distinct_views, waiters, outside }
     }
 
     /// The tables as of the first job's among `epochs`, or else as of the newest epoch that anybody has seen.
@@ -149,6 +157,7 @@ impl Source {
         Ok(View {
             host: self.host.clone(),
             visitor,
+            admitted: Admitted::default(),
             snapshot,
             views,
             log,

@@ -30,12 +30,20 @@ fn subject(stored: &str, (job, views): (&Option<String>, &StoredViews), rights: 
 impl View {
     /// Fails unless the user may read the relation that is `stored` under this name.
     pub fn admit(&self, stored: &str) -> Result<()> {
-        subject(stored, (&self.job, &self.views), &self.visitor.rights()).map_or(Ok(()), |name| self.admit_to(&name))
+        self.subject(stored).map_or(Ok(()), |name| self.admit_to(&name))
+    }
+
+    fn subject(&self, stored: &str) -> Option<String> {
+        subject(stored, (&self.job, &self.views), &self.visitor.rights())
     }
 
     pub(super) fn admit_errand(&self, errand: &Errand) -> Result<()> {
         match errand {
-            Errand::Count(scan) | Errand::Plan(scan) => self.admit(&scan.relation),
+            Errand::Count(scan) | Errand::Plan(scan) => {
+                let Some(name) = self.subject(&scan.relation) else { return Ok(()) };
+                self.admit_to(&name).map(|()| _ = self.admitted.borrow_mut().insert(name))
+            }
+            // No answer that has read a topic is remembered.
             Errand::Locate(topic, _) => self.admit_to(topic),
             // The job's own view is asked in turn.
             Errand::Open(_) | Errand::InJob(..) => Ok(()),
@@ -44,7 +52,8 @@ impl View {
         }
     }
 
-    fn admit_to(&self, name: &str) -> Result<()> {
+    /// Fails unless the user may read `name`, and writes either outcome to the record of access.
+    pub fn admit_to(&self, name: &str) -> Result<()> {
         self.visitor.admit(Right::Read, name).map_err(|reason| SqlState::NOT_ALLOWED.error(reason))
     }
 }

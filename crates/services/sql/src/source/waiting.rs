@@ -5,12 +5,13 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use tokio::sync::{Mutex, watch};
+use weir_catalog::incarnations::ListGaps;
 use weir_catalog::ledger::{Head, LOG_GAPS};
 use weir_catalog::log::Coverage;
 use weir_ledger::{Epoch, Scan, Snapshot, Value};
 
 use super::sharing::Latest;
-use super::{EpochChoices, Source, log, patience, read_failed, unavailable};
+use super::{EpochChoices, HEAD_PATIENCE, Source, log, patience, read_failed, unavailable};
 use crate::error::{Result, SqlState};
 
 /// A waiter looks for itself this often, and so learns if its node is cut off or its topic is gone.
@@ -68,7 +69,7 @@ impl Source {
             matches!(&gap[..], [Value::String(name), Value::Integer(own), Value::Integer(first), Value::Integer(next), _]
                 if name == topic.as_bytes() && own == partition && (first..next).contains(&offset))
         };
-        if gaps.iter().any(is_lost) {
+        if gaps.iter().any(is_lost) && self.is_about_input(snapshot, record, !next_offsets.is_empty()).await? {
             return Err(SqlState::EXPIRED.error(format!(
                 "offset {offset} of partition {partition} of {topic} is in log_gaps: a restore has lost the record, or the \
                  job has skipped it"
@@ -81,19 +82,32 @@ impl Source {
         }
     }
 
+    /// For a record in a row of `log_gaps`. A restore's row is about Weir's own log, which the job may not read.
+    async fn is_about_input(&self, snapshot: &Snapshot, record: &Record, is_listed: bool) -> Result<bool> {
+        let (Record { topic, partition, offset }, log) = (record, self.log_snapshot().await?);
+        let coverage = log.layout().coverage(topic, snapshot.epoch(), is_listed, snapshot.is_newest());
+        if !is_listed || coverage != Some(Coverage::Everything) {
+            return Ok(true);
+        }
+        let gaps = self.host.timeout(HEAD_PATIENCE, self.meta.query(ListGaps)).await;
+        Ok(gaps.map_err(|_| unavailable("reach the log"))?.skipped.iter().any(|gap| {
+            (&gap.topic, i64::from(gap.partition)) == (topic, *partition)
+                && (gap.first_offset..gap.next_offset).contains(offset)
+        }))
+    }
+
     /// For a partition that the epoch does not list. It may list others of the topic.
     async fn check_is_input(&self, snapshot: &Snapshot, record: &Record, lists_others: bool) -> Result<()> {
         let (Record { topic, partition, .. }, log) = (record, self.log_snapshot().await?);
         let refuse = |message: String| Err(SqlState::INVALID_ARGUMENT.error(message));
-        match log.layout().coverage(topic, snapshot.epoch(), lists_others, snapshot.is_newest()) {
-            _ if log.partitions(topic).is_some_and(|all| *partition >= all.len() as i64) => {
-                refuse(format!("the topic {topic} has no partition {partition}"))
-            }
+        let lacks_partition = match log.layout().coverage(topic, snapshot.epoch(), lists_others, snapshot.is_newest()) {
             None | Some(Coverage::Everything) if !lists_others => {
-                refuse(format!("the job does not read a topic {topic}"))
+                return refuse(format!("the job does not read a topic {topic}"));
             }
-            _ => Ok(()),
-        }
+            None | Some(Coverage::Everything) => self.outside.lacks(topic, *partition).await,
+            _ => log.partitions(topic).is_some_and(|all| *partition >= all.len() as i64),
+        };
+        if lacks_partition { refuse(format!("the topic {topic} has no partition {partition}")) } else { Ok(()) }
     }
 
     async fn wait_for_epoch_after(&self, epoch: Epoch) {

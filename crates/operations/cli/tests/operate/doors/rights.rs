@@ -127,6 +127,11 @@ fn an_analyst_reads_only_its_own_tables_by_any_way() {
     // The node keeps this answer, and a named epoch does not change.
     let kept = "SET weir.epoch = 'month'; SELECT count(*) FROM bills";
     assert_eq!(cluster.psql("analyst", kept).unwrap(), "0\n");
+    assert_eq!(cluster.psql("analyst", kept).unwrap(), "0\n");
+    crate::operate::incarnations::until("a line for each connection", || {
+        let log = fs::read_to_string(cluster.0.dir().join("m1/logs/ledger.log")).unwrap();
+        log.lines().filter(|line| ["uses a right", "analyst", "bills"].iter().all(|it| line.contains(it))).count() == 2
+    });
     cluster.add_user("analyst", "read:interval*,read:readings");
 
     for table in ["intervals", "intervals_changes", "log.readings", "log_gaps"] {

@@ -1,6 +1,7 @@
 //! Which stored columns a look-up reads, and how they become its rows.
 
 use std::cmp::Ordering;
+use std::collections::HashSet;
 use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::sync::Arc;
 
@@ -34,9 +35,10 @@ pub(crate) struct Plan {
     /// That of the result, and how a view shows it.
     schema: SchemaRef,
     shown: Option<Shown>,
-    /// One for each of the statement's conditions, and for each term of its order.
+    /// One for each of the statement's conditions.
     conditions: Vec<Place>,
-    order: Vec<Place>,
+    /// Each column of its order, once, with whether it is `DESC`.
+    order: Vec<(Place, bool)>,
     /// The condition that lists the keys.
     key: usize,
 }
@@ -90,7 +92,10 @@ impl Plan {
             Some(position) => outputs.get(position).copied(),
             None => find(name),
         };
-        let order = select.order.iter().map(|(name, _)| place(ordered(name)?)).collect::<Option<Vec<_>>>()?;
+        let order = select.order.iter().map(|(name, is_descending)| Some((place(ordered(name)?)?, *is_descending)));
+        let (mut order, mut seen) = (order.collect::<Option<Vec<_>>>()?, HashSet::new());
+        // Rows that a column has left tied are equal in it, so sorting by it again changes nothing.
+        order.retain(|(place, _)| seen.insert(place.values));
         let lists_keys = |(place, (_, comparison)): (&Place, &(Name, Comparison))| {
             Some(cells[place.values]) == relation.lookup_column
                 && matches!(comparison, Comparison::OneOf(_) | Comparison::Among(_))
@@ -100,7 +105,7 @@ impl Plan {
             && outputs.len() == columns.len()
             // A view's `json` is parsed as it is shown, which takes a backend's stack.
             && columns.iter().all(|column| column.kind != Type::JSON)
-            && order.iter().all(|place| place.class != Class::Text)
+            && order.iter().all(|(place, _)| place.class != Class::Text)
             && (0..parameters.len()).all(|index| select.parameters.contains(&index));
         let (schema, columns) = (Arc::new(all.project(&outputs).ok()?), columns.into());
         let plan = Plan { parameters, columns, table, cells, given, schema, shown: projected, conditions, order, key };
@@ -123,7 +128,7 @@ impl Plan {
             () = async { view.host.sleep(patience::MOST).await } => return Err(unavailable("reach the ledger's files")),
         };
         let Ok(Some(batch)) = batch else { return Ok(None) };
-        let Some(mut rows) = self.sorted(select, &batch, self.passing(&tests, &batch)) else { return Ok(None) };
+        let Some(mut rows) = self.sorted(&batch, self.passing(&tests, &batch)) else { return Ok(None) };
         rows.truncate(limit);
         // A bug in showing some value must end one query in a backend, and not the node.
         Ok(catch_unwind(AssertUnwindSafe(|| self.encode(request, batch, &rows))).ok().flatten())
@@ -172,8 +177,8 @@ impl Plan {
     }
 
     /// `None` if they would be ordered by a `NULL`.
-    fn sorted(&self, select: &Select, batch: &Batch, mut rows: Vec<usize>) -> Option<Vec<usize>> {
-        for (place, (_, is_descending)) in self.order.iter().zip(&select.order).rev() {
+    fn sorted(&self, batch: &Batch, mut rows: Vec<usize>) -> Option<Vec<usize>> {
+        for (place, is_descending) in self.order.iter().rev() {
             let Values::Integers(values) = &batch.columns[place.values].values else { return None };
             let has_values = || rows.iter().all(|&row| place.value(batch, row) != Value::Null);
             (place.integers(batch).is_some() || has_values()).then_some(())?;
