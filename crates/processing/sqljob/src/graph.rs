@@ -7,6 +7,7 @@ use weir::ledger::Ledger;
 use weir::topics::Topics;
 use weir::{Key, Pipeline, SideOutput, Stream};
 use weir_engine::{BatchSetup, Maps};
+use weir_sql::views::StoredView;
 use weir_views::{Clock, Plan, Role};
 
 use crate::catch_up::{CatchUp, Part};
@@ -17,6 +18,7 @@ use crate::job::Output;
 use crate::lending::{self, Loans};
 use crate::lineage::Lineage;
 use crate::order::{Order, keyed_topics};
+use crate::read_by::reader_at_version_3;
 use crate::reserve::Parts;
 use crate::starts::Origins;
 use crate::{publish, rejects, sightings, sink, source, steps, table};
@@ -47,6 +49,7 @@ pub(crate) fn lay_out(
     let (ledger, rejects) = (Ledger::new(pipeline), pipeline.side_output());
     let catch_up = CatchUp::new(pipeline, &parts, partial_topics, once_keyed, order);
     let (plan, outputs) = (Rc::new(parts.plan), parts.outputs);
+    let shown = parts.serving.as_ref().unwrap_or(&plan);
     let buffers = outputs.len() + plan.nodes.iter().filter(|node| matches!(node.role(), Role::Keyed)).count();
     // A view's changes all wait for the barrier anyway, and the ledger's share of the memory is free until then.
     let memory = pipeline.environment().settings.memory_budget as usize;
@@ -99,7 +102,9 @@ pub(crate) fn lay_out(
     let sent =
         Vec::from_iter(outputs().map(|(part, it)| publish::send(&graph, part, it, branch(&mut streams[it.node]))));
     let views = outputs().filter(|(_, it)| it.topic.is_none() && !it.is_former && !it.is_staged);
-    let views = views.map(|(part, it)| (part, it.view.clone())).collect();
+    let read_by = |name| reader_at_version_3(shown, name).filter(|_| catch_up.is_third && !catch_up.is_fourth);
+    let views = views.map(|(part, it)| (part, StoredView { read_by: read_by(&it.view.name), ..it.view.clone() }));
+    let views = views.collect();
     // Workers of cluster version 1 have no such state.
     let lineage = (order != Order::Arrival).then(|| Lineage::new(pipeline));
     let origins = catch_up.is_third.then(|| Origins::of(pipeline, &plan));

@@ -382,8 +382,8 @@ pub(crate) fn outputs(plan: &Plan, mut name_of: impl FnMut(&Relation, &str) -> O
             let state = name_of(relation, &signature).context("the job lacks a name")?;
             let (table, columns) = (state.clone(), columns.clone());
             let key_may_be_null = key.iter().flatten().any(|&column| nullable[relation.node][column]);
-            let (problem, changed_in, sources) = Default::default();
-            let view = StoredView { name, table, columns, key, problem, changed_in, key_may_be_null, sources };
+            let (problem, changed_in, sources, read_by) = Default::default();
+            let view = StoredView { name, table, columns, key, problem, changed_in, key_may_be_null, sources, read_by };
             outputs.push(Output {
                 node,
                 view,

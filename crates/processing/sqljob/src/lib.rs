@@ -29,6 +29,7 @@ mod order_trial;
 mod progress;
 mod provenance;
 mod publish;
+mod read_by;
 mod rejects;
 mod repeats;
 mod replacements;

@@ -43,6 +43,8 @@ pub(crate) struct Parts {
     pub changed: BTreeSet<String>,
     /// The reserve leads back to the outputs as this release left them.
     pub oldest_release: Option<u64>,
+    /// That of the old job, while the upgrade is [staged](crate::staging).
+    pub serving: Option<Plan>,
 }
 
 impl Reserve {
@@ -103,7 +105,8 @@ impl Reserve {
             }
             changed.extend(former.relations.into_iter().map(|it| it.name));
         }
-        Ok(Parts { plan, own_nodes, outputs, changed, oldest_release: self.jobs.iter().map(|job| job.release).min() })
+        let oldest_release = self.jobs.iter().map(|job| job.release).min();
+        Ok(Parts { plan, own_nodes, outputs, changed, oldest_release, serving: None })
     }
 }
 

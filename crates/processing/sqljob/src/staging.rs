@@ -25,7 +25,8 @@ pub(crate) fn beside((mut plan, new): (Plan, Vec<Output>), serving: (Plan, Vec<O
     let shown = serving.1.iter().map(|it| Output { node: places[&serving.0.nodes[it.node].id], ..it.clone() });
     let staged = new.into_iter().filter(|new| serving.1.iter().all(|old| old.view.table != new.view.table));
     let outputs = shown.chain(staged.map(|it| Output { is_staged: true, ..it })).collect();
-    Parts { own_nodes: plan.nodes.len(), plan, outputs, changed: BTreeSet::new(), oldest_release: None }
+    let (own_nodes, changed) = (plan.nodes.len(), BTreeSet::new());
+    Parts { own_nodes, plan, outputs, changed, oldest_release: None, serving: Some(serving.0) }
 }
 
 impl Output {

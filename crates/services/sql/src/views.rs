@@ -52,7 +52,8 @@ pub fn write_directory<'a>(views: impl Iterator<Item = &'a StoredView>) -> serde
     Ok(serde_json::to_string(&Vec::from_iter(views))?
         .replace(r#","changed_in":null"#, "")
         .replace(r#","key_may_be_null":false"#, "")
-        .replace(r#","sources":[]"#, ""))
+        .replace(r#","sources":[]"#, "")
+        .replace(r#","read_by":null"#, ""))
 }
 
 /// One materialized view.
@@ -77,6 +78,9 @@ pub struct StoredView {
     /// All that its rows come from. They are listed from cluster version 3 on.
     #[serde(default)]
     pub sources: Vec<StoredSource>,
+    /// A sink or another view that reads it, in words. Only cluster version 3 has this, for the console of its release.
+    #[serde(default)]
+    pub read_by: Option<String>,
 }
 
 /// One source of a [`StoredView`].

@@ -8,6 +8,7 @@ use weir::{Environment, Partitions, Source};
 use weir_catalog::job::RunningTime;
 use weir_catalog::log::Survey;
 use weir_engine::{Offsets, Replays, Waiver};
+use weir_runtime::version::ClusterVersion;
 use weir_views::{Plan, Role, Rules, Start};
 
 use super::duties::{Duties, Known};
@@ -26,6 +27,7 @@ pub(super) struct Admission {
     /// Those that the checkpoint has, by topic.
     pub starts: BTreeMap<String, Offsets>,
     pub order: Order,
+    pub version: ClusterVersion,
     pub rules: Rules,
 }
 
@@ -44,7 +46,7 @@ impl Admission {
         }
         self.check_provenance(&known).await?;
         self.check_way_back(&known, &read).await?;
-        let duties = Duties::new(&self.parts, known, &read.keys().cloned().collect(), false)?;
+        let duties = Duties::new(&self.parts, known, &read.keys().cloned().collect(), self.version)?;
         self.check_tables(&duties).await?;
         let replayed = self.check_history(&duties, &read);
         let changed = duties.parts.iter().enumerate().filter(|(_, duty)| duty.is_new && duty.replays);

@@ -6,6 +6,7 @@ use anyhow::{Result, ensure};
 use serde::{Deserialize, Serialize};
 use weir::Data;
 use weir_runtime::faults::planted;
+use weir_runtime::version::ClusterVersion;
 
 use super::{Kind, Part};
 
@@ -30,7 +31,9 @@ pub(super) enum Fact {
     Beside,
     /// So many other sources of its topic were added in the same round, before it.
     Siblings,
-    /// This view's state has all of its rows. It would lack one that is too long.
+    /// This view lacks a row that is too long. Only cluster version 3 says so.
+    Flawed,
+    /// This view lacks no such row. From version 4 on, a checkpoint that says nothing vouches for nothing.
     Complete,
     /// This node's rows are all in the table whose name follows.
     Shown,
@@ -90,8 +93,8 @@ impl Duty {
 }
 
 impl Duties {
-    /// The engine goes on in the `resumed` topics. Workers of cluster version 3 `can_read_beside`.
-    pub fn new(parts: &[Part], known: Known, resumed: &BTreeSet<String>, can_read_beside: bool) -> Result<Duties> {
+    /// The engine goes on in the `resumed` topics, with workers of this cluster `version`.
+    pub fn new(parts: &[Part], known: Known, resumed: &BTreeSet<String>, version: ClusterVersion) -> Result<Duties> {
         let own = || parts.iter().filter(|part| !part.is_former);
         let is_new = |part: &Part| !known.added.contains_key(&part.name);
         let has_new = own().any(is_new);
@@ -104,7 +107,11 @@ impl Duties {
         let fact = |fact: Fact, part: &Part| known.added.get(&fact.of(part)).copied().unwrap_or(0);
         let can_lend = |view: &Part, node: &Part| {
             let is_whole = |&added: &u64| added <= view.whole_through || node.inherits;
-            known.added.get(&view.name).is_some_and(is_whole) && fact(Fact::Complete, view) > 0
+            let is_complete = match version >= ClusterVersion::FOURTH {
+                true => fact(Fact::Complete, view) > 0,
+                false => fact(Fact::Flawed, view) == 0,
+            };
+            known.added.get(&view.name).is_some_and(is_whole) && is_complete
         };
         let (mut duties, mut is_wanted) = (vec![Duty::default(); parts.len()], vec![false; parts.len()]);
         let table_of = |node: &Part| {
@@ -142,7 +149,7 @@ impl Duties {
             let replays = part.topic().is_some_and(|topic| read.contains(topic)) && (is_behind || gives_history);
             let is_shown = |it: &Part| it.topic() == part.topic() && !is_new(it);
             let reads_beside = match has_new {
-                true => replays && can_read_beside && own().any(is_shown),
+                true => replays && version >= ClusterVersion::THIRD && own().any(is_shown),
                 false => replays && fact(Fact::Beside, part) > 0,
             };
             let refills = added.is_some() && part.names().any(|name| !known.added.contains_key(name));

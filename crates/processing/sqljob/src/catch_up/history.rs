@@ -233,7 +233,7 @@ impl Admission {
             return Ok(());
         }
         without.behind.clear();
-        let duties = Duties::new(&self.parts, without, &read.keys().cloned().collect(), false)?;
+        let duties = Duties::new(&self.parts, without, &read.keys().cloned().collect(), self.version)?;
         self.check_history(&duties, read).await.map(drop).context("to go back now, run `weir raise-version` first")
     }
 }

@@ -99,6 +99,9 @@ pub(crate) struct CatchUp {
     resumed: BTreeSet<String>,
     /// Whether its workers are those of cluster version 3.
     pub is_third: bool,
+    /// Whether they are those of version 4.
+    pub is_fourth: bool,
+    version: ClusterVersion,
     /// Whether its upgrade is [staged](crate::staging).
     pub is_staged: bool,
     duties: OnceCell<Duties>,
@@ -127,11 +130,12 @@ impl CatchUp {
         once_keyed: &BTreeSet<String>,
         order: Order,
     ) -> Rc<CatchUp> {
-        let Parts { plan, own_nodes, outputs, changed, oldest_release } = parts;
+        let Parts { plan, own_nodes, outputs, changed, oldest_release, .. } = parts;
         let is_staged = outputs.iter().any(|it| it.is_staged);
         // Only workers of cluster version 2 can.
         let can_copy = order != Order::Arrival;
-        let is_third = can_copy && pipeline.cluster_version() >= ClusterVersion::THIRD;
+        let version = if can_copy { pipeline.cluster_version() } else { ClusterVersion::FIRST };
+        let (is_third, is_fourth) = (version >= ClusterVersion::THIRD, version >= ClusterVersion::FOURTH);
         // An upgrade that an earlier release has planned is carried out as that would.
         let can_lend = is_third && plan.provenance.is_some();
         let may_lend = |it: &Output| {
@@ -241,6 +245,7 @@ impl CatchUp {
             once_keyed: once_keyed.clone(),
             starts: parts.iter().filter_map(Part::topic).map(|it| (it.clone(), pipeline.starts_of(it))).collect(),
             order,
+            version,
             rules: crate::progress::rules_now(pipeline, order),
         };
         let known = pipeline.common("the job's parts", async move |known, read| admission.check(known, read).await);
@@ -252,6 +257,8 @@ impl CatchUp {
             known,
             resumed,
             is_third,
+            is_fourth,
+            version,
             is_staged,
             duties: OnceCell::new(),
             is_replaying,
@@ -343,8 +350,12 @@ impl CatchUp {
         let names = parts().flat_map(|(part, duty)| part.names().map(move |name| (name.clone(), duty.added)));
         let facts =
             parts().flat_map(|(part, duty)| Vec::from_iter(duty.facts().map(|(fact, value)| (fact.of(part), value))));
-        let complete = self.parts.iter().enumerate().filter(|(place, it)| it.may_lend && !failing.contains(place));
-        let complete = complete.map(|(_, view)| (Fact::Complete.of(view), 1));
+        let lenders = self.parts.iter().enumerate().filter(|(_, it)| it.may_lend);
+        let complete = lenders.filter_map(|(place, view)| match (self.is_fourth, failing.contains(&place)) {
+            (true, false) => Some((Fact::Complete.of(view), 1)),
+            (false, true) => Some((Fact::Flawed.of(view), 1)),
+            _ => None,
+        });
         let tables = parts().filter_map(|(node, _)| {
             Some((
                 Fact::Shown.of(node)
@@ -365,7 +376,7 @@ impl CatchUp {
 
     fn duties(&self) -> &Duties {
         self.duties.get_or_init(|| {
-            Duties::new(&self.parts, self.known.get(), &self.resumed, self.is_third)
+            Duties::new(&self.parts, self.known.get(), &self.resumed, self.version)
                 .unwrap_or_else(|error| panic!("{error}"))
         })
     }

@@ -25,6 +25,7 @@ struct Column {
     stored_table: String,
     /// If it can hold times.
     time: Option<TimeColumn>,
+    read_by: Option<String>,
 }
 
 impl Contents {
@@ -50,6 +51,7 @@ impl Contents {
             ("column_name", texts(rows.iter().map(|row| Some(&row.name)))),
             ("stored_table", texts(rows.iter().map(|row| Some(&row.stored_table)))),
             ("time_column", texts(rows.iter().map(|row| row.time.map(as_json)))),
+            ("read_by", texts(rows.iter().map(|row| row.read_by.as_ref()))),
         ])
     }
 
@@ -69,6 +71,7 @@ fn columns_of_table(table: &Relation) -> impl Iterator<Item = Column> {
             name: column.name.clone(),
             stored_table: table.name.clone(),
             time: unit.map(|unit| TimeColumn { position, null_flag: None, unit }),
+            read_by: None,
         }
     })
 }
@@ -87,6 +90,7 @@ fn columns_of_view(view: &StoredView) -> impl Iterator<Item = Column> {
                 null_flag,
                 unit,
             }),
+            read_by: view.read_by.clone(),
         }
     })
 }
