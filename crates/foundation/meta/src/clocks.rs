@@ -3,12 +3,18 @@
 use std::time::Duration;
 
 use futures::StreamExt;
+use weir_catalog::log::ReadVouchedTime;
 use weir_runtime::Host;
 
 use crate::Voters;
 
 /// Clocks that differ by less agree.
 const TOLERANCE_MS: u64 = 1000;
+/// The time that a broker has vouched for goes on in steps, and stands still in an election.
+const VOUCHED_TOLERANCE_MS: u64 = 15_000;
+const VOTERS_PATIENCE: Duration = Duration::from_secs(10);
+/// A broker looks at the voters' clocks every 30 s.
+const BROKERS_PATIENCE: Duration = Duration::from_secs(35);
 
 /// What some clock once said. From there it goes on by this process's own, which cannot be set.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -40,6 +46,25 @@ impl ClockSetting {
         }
         let count = settings.len();
         (count >= majority).then(|| [settings[(count - 1) / 2], settings[count / 2]])
+    }
+
+    /// A time for what can never be taken back. It rests on no single clock, and on no single moment.
+    ///
+    /// It is the earlier of what most voters say now, and of what a broker has last made of their clocks. If those differ,
+    /// it first waits for the broker's next look. `None` if most voters do not answer.
+    pub async fn settled(host: &Host, voters: &Voters) -> Option<ClockSetting> {
+        let began = host.now();
+        loop {
+            let vouched = host.timeout(VOTERS_PATIENCE, voters.query(ReadVouchedTime(Default::default()))).await;
+            let vouched = vouched.ok()?.ok()?.filter(|(it, _)| it.is_kept_up);
+            let vouched = vouched.map(|(it, _)| ClockSetting::saying(host, it.now_ms));
+            let [present, _] = ClockSetting::middle_of(host, voters, VOTERS_PATIENCE).await?;
+            match vouched.filter(|it| it.start_ms.abs_diff(present.start_ms) > VOUCHED_TOLERANCE_MS) {
+                None => return Some(present),
+                Some(vouched) if host.now() - began > BROKERS_PATIENCE => return Some(present.min(vouched)),
+                Some(_) => host.sleep(Duration::from_secs(1)).await,
+            }
+        }
     }
 
     /// Itself, unless most voters say otherwise within `limit`. Then it is the nearest that they allow.

@@ -6,7 +6,6 @@ use anyhow::{Context, Result, bail, ensure};
 use weir_catalog::intents::Intent;
 use weir_catalog::jobs::{JobId, ListJobs};
 use weir_catalog::ledger::{CanRetain, FloorRule, ListFloors, MeasureTables, Retain, StopFloor, TableSize, TimeColumn};
-use weir_catalog::log::ReadVouchedTime;
 use weir_catalog::plan::ReadPlan;
 use weir_runtime::version::ClusterVersion;
 
@@ -55,10 +54,12 @@ pub async fn check(site: JobSite<'_>, table: String, column: TimeColumn) -> Resu
     }
 }
 
-/// The time that the log gives its records, in milliseconds since 1970. If no broker has told it, this machine's stands in.
+/// The time from which a floor is counted, in milliseconds since 1970.
 pub async fn log_time_ms(site: &Site) -> Result<i64> {
-    let vouched = query(site, ReadVouchedTime(Default::default())).await?;
-    Ok(vouched.map_or(site.host.wall_clock_ms(), |(time, _)| time.now_ms))
+    let voters = weir_meta::Voters::of(&site.host, &site.config().tool());
+    voters.learn(&site.voters.membership());
+    let settled = weir_meta::ClockSetting::settled(&site.host, &voters).await;
+    Ok(settled.context("most voters do not tell their time, and nothing was changed")?.now_ms(&site.host))
 }
 
 /// Gives a table its rule.
