@@ -11,9 +11,10 @@ use futures::future::LocalBoxFuture;
 use futures::{FutureExt, StreamExt, TryStreamExt, stream};
 use weir_catalog::incarnations::ListGaps;
 use weir_catalog::log::CompactedEnds;
-use weir_engine::Waiver;
+use weir_engine::{Partitions, Waiver};
 use weir_kafka::{Consumer, Fetched};
 use weir_meta::Meta;
+use weir_runtime::version::ClusterVersion;
 
 use super::Topic;
 use super::census::{PARTITIONS_AT_ONCE, Recount};
@@ -95,18 +96,18 @@ impl Gaps {
     }
 }
 
-impl<Decode> Topic<Decode> {
+impl<Decode: 'static> Topic<Decode> {
     /// The partition and the offset of a record after `offsets` that compaction has removed, if a trial finds one.
     #[doc(hidden)]
     pub async fn find_gap(&self, offsets: &BTreeMap<u32, i64>) -> Result<Option<(u32, i64)>> {
         first_gap(self.read_on_trial(offsets).await)
     }
 
-    /// The same for a record before `ends`. This misses none, however long it takes. It needs cluster version 3.
+    /// The same for a record before `ends`. This misses none, however long it takes.
     #[doc(hidden)]
     pub async fn find_gap_before(&self, ends: &BTreeMap<u32, i64>) -> Result<Option<(u32, i64)>> {
         let Some(gaps) = self.gaps(BTreeMap::new()) else { return Ok(None) };
-        let compacted = match &self.catalog {
+        let compacted = match self.catalog.as_ref().filter(|it| it.version() >= ClusterVersion::THIRD) {
             Some(catalog) => catalog.query(CompactedEnds(self.name.clone())).await,
             None => Vec::new(),
         };
@@ -127,13 +128,14 @@ impl<Decode> Topic<Decode> {
         first_gap(searches.buffer_unordered(PARTITIONS_AT_ONCE).try_collect().await)
     }
 
-    /// Whether it has every record that it ever had. A trial may miss a gap, so a topic that is being compacted never has.
+    /// Whether it has every record that it ever had, however long that takes to find out. A topic that is set to be
+    /// compacted may lose one at any time, so it never has.
     #[doc(hidden)]
     pub async fn is_intact(&self) -> Result<bool> {
         let beginnings = self.earliest().await?;
         Ok(beginnings.values().all(|&offset| offset == 0)
             && !self.ask(self.client.is_compacted(&self.name)).await?
-            && self.find_gap(&beginnings).await?.is_none())
+            && self.find_gap_before(&self.ends(&beginnings).await?).await?.is_none())
     }
 
     /// Reads from `offsets` to the end, or for as long as an upgrade can wait.
