@@ -6,6 +6,7 @@ from collections.abc import Iterable, Iterator
 from dataclasses import dataclass
 from datetime import UTC, datetime
 from decimal import Decimal
+from itertools import pairwise
 
 import psycopg
 
@@ -169,7 +170,10 @@ def judge_epochs(
 
 
 def judge_rejects(ledger: Connection, releases: list[Release]) -> Iterator[str]:
-    """A record is listed if the last job rejects it, and at most once for each form of its source that does."""
+    """A record is listed if the last job rejects it, and at most once for each form of its source that does.
+
+    A source with a watermark may list it again each time that it comes back.
+    """
 
     def rejects(release: Release) -> set[tuple[tuple[str, int, int], Source, Topic]]:
         return {
@@ -183,5 +187,8 @@ def judge_rejects(ledger: Connection, releases: list[Release]) -> Iterator[str]:
     listed = Counter(ledger.execute("SELECT topic, log_partition, log_offset FROM rejects"))
     if missing := {place for place, *_ in rejects(releases[-1])} - listed.keys():
         yield f"missing reject: {min(missing)}"
-    if surplus := listed - Counter(place for place, *_ in set().union(*map(rejects, releases))):
+    allowed = Counter(place for place, *_ in set().union(*map(rejects, releases)))
+    for before, release in pairwise(releases):
+        allowed.update(place for place, source, _ in rejects(release) - rejects(before) if source.delay)
+    if surplus := listed - allowed:
         yield f"repeated reject: {min(surplus)}"

@@ -4,7 +4,11 @@ import re
 from dataclasses import replace
 
 from .jobs import RENAMED, TERMS, Job, Source, topic_of
+from .oracle import verdicts
 from .topics import Topic
+
+# Each with its topic.
+Sources = set[tuple[str, Source]]
 
 
 def has_lost(job: Job, name: str, topic: Topic, knows_times: bool) -> bool:
@@ -33,20 +37,27 @@ def needs_the_log(job: Job, last: Job) -> bool:
     return not (has_sources and job.has_index <= last.has_index and all(map(is_served, job.views)))
 
 
-def judged_again(job: Job, last: Job, has_sink: bool) -> set[str]:
-    """The sources of the `last` job that have watermarks, and whose place another source of their topic takes."""
+def judged_again(job: Job, last: Job, has_sink: bool) -> set[tuple[str, Source]]:
+    """The sources of the `last` job that have watermarks, each with another of its topic that takes its place."""
 
-    def replaced(old: set[tuple[str, Source]], new: set[tuple[str, Source]]) -> set[tuple[str, Source]]:
-        return {it for it in old - new if any(topic == it[0] for topic, _ in new - old)}
+    def replaced(old: Sources, new: Sources) -> set[tuple[tuple[str, Source], Source]]:
+        return {(it, source) for it in old - new for topic, source in new - old if topic == it[0]}
 
-    def all_of(job: Job) -> set[tuple[str, Source]]:
+    def all_of(job: Job) -> Sources:
         return {(topic_of(name), source) for name, source in job.sources.items()}
 
     pairs = [(name, name) for name in last.views.keys() & job.views.keys()] + [(last.sunk, job.sunk)] * has_sink
     gone = replaced(all_of(last), all_of(job)).union(
         *(replaced(last.sources_of(a), job.sources_of(b)) for a, b in pairs)
     )
-    return {name for name, source in last.sources.items() if source.delay and (topic_of(name), source) in gone}
+    timed = [(name, source) for name, source in last.sources.items() if source.delay]
+    return {(name, new) for name, source in timed for old, new in gone if old == (topic_of(name), source)}
+
+
+def counts_others(name: str, old: Source, new: Source, topic: Topic, ends: tuple[int, ...]) -> bool:
+    """Whether the two differ on any record before `ends` that both have."""
+    before, after = ({it[:2]: it[3] for it in verdicts(name, source, topic, ends)} for source in (old, new))
+    return any(before[place] != after[place] for place in before.keys() & after.keys())
 
 
 def follow_advice(job: Job, refusal: str, topics: dict[str, Topic], version: int) -> Job | None:

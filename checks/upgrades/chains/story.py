@@ -11,11 +11,11 @@ from threading import Event, Timer
 
 from . import jobs
 from .cluster import Cluster, Connection, wait_until
-from .jobs import Job, Meaning, topic_of
+from .jobs import Job, Meaning, Source, topic_of
 from .oracle import CATCHING_UP, Release, answer, covered, judge_epochs, judge_rejects
 from .readers import Follower, read_sink
-from .refusals import follow_advice, has_lost, judged_again, needs_the_log
-from .topics import PARTITIONS, Topic
+from .refusals import counts_others, follow_advice, has_lost, judged_again, needs_the_log
+from .topics import PARTITIONS, Topic, start
 
 
 class Story:
@@ -36,16 +36,11 @@ class Story:
         self.has_inherited = self.awaits_successor = False
         # The staged upgrades that were cancelled.
         self.cancelled: list[Release] = []
+        # How far the job is known to have read.
+        self.read: dict[Topic, tuple[int, ...]] = {}
 
         self.write(first, 0)
-        options = f"--job job.sql --machines 1 --workers 2 --interval 300ms --partitions {PARTITIONS}".split()
-        if kafka:
-            self.topics = {name: Topic(kafka, self.prefix + name) for name in jobs.TOPICS}
-            (cluster.folder / "kafka.toml").write_text(f"[kafka]\nbrokers = ['{kafka}']\n")
-            cluster.start(*options, "--connections", "kafka.toml")
-        else:
-            cluster.start(*options)
-            self.topics = {name: Topic(cluster.log, name) for name in jobs.TOPICS}
+        self.topics = start(cluster, kafka, self.prefix, jobs.TOPICS)
         self.releases = [Release(first, {name: self.topics[name] for name in first.sources}, {})]
         self.follower = Follower(cluster, self.seen)
 
@@ -150,15 +145,16 @@ class Story:
         command = ["upgrade", "--job", "job.sql", *(f"--drop={name}" for name in drops | views)]
         done, is_cancelled = self.run_and_perhaps_cancel(command)
         fails = "The old views still serve" in done.stderr
-        rejudged = {f"lateness of {last.job.name_of(it)}" for it in judged_again(job, last.job, not self.kafka)}
+        replaced = judged_again(job, last.job, not self.kafka)
+        rejudged = {f"lateness of {last.job.name_of(it)}" for it, _ in replaced}
         if done.returncode == 0 or is_cancelled or fails:
             print(f"job {number} drops {sorted(drops)}:\n{text}")
-            if rejudged and not rejudged & drops:
-                self.findings.append(f"unasked change: job {number} was accepted without dropping {sorted(rejudged)}")
+            if done.returncode == 0 and not rejudged & drops:
+                self.judge_replacements(replaced)
             backlogs = {name: topic.ends() for name, topic in topics.items() if name not in last.topics}
             is_staged = "The old views serve" in done.stdout and not fails
             release = Release(job, topics, backlogs, self.excuse(job, drops), is_staged)
-            if is_cancelled or fails and self.cancel_or_force(command):
+            if is_cancelled or fails and self.cancel_or_force(command + [f"--drop={it}" for it in rejudged]):
                 print("it is cancelled")
                 self.cancelled.append(release)
                 self.seen["cancellations"] += 1
@@ -175,7 +171,7 @@ class Story:
         drop, kind, name = asked.groups() if asked and asked[1] not in drops else ("", "", "")
         if kind == "former" and self.last_read(name) is not self.topics[name]:
             self.upgrade(job, drops | {drop}, accepts_losses)
-        elif drop in rejudged:
+        elif drop in rejudged or kind == "lateness" and job.is_timed and "a former source" in done.stderr:
             self.seen["refusals for lateness"] += 1
             if accepts_losses:
                 self.upgrade(job, drops | {drop}, accepts_losses)
@@ -193,6 +189,15 @@ class Story:
                 self.settle()
         elif "still catching up" not in done.stderr:
             self.findings.append(f"false refusal: {done.stderr}")
+
+    def judge_replacements(self, replaced: set[tuple[str, Source]]) -> None:
+        """Without a waiver, a source must count just those of the records that the job had read which the old one has."""
+        last = self.releases[-1]
+        for name, new in replaced:
+            topic = last.topics[name]
+            if topic in self.read and counts_others(name, last.job.sources[name], new, topic, self.read[topic]):
+                self.findings.append(f"unasked change: another source has taken the place of {name}")
+            self.seen["replacements without a waiver"] += 1
 
     def run_and_perhaps_cancel(self, command: list[str]) -> tuple[CompletedProcess[str], bool]:
         """Also says whether a cancellation has come before the switch."""
@@ -231,6 +236,8 @@ class Story:
         if "does not exist yet" in refusal:
             starts = (topic.places(it.start) for source, it in job.sources.items() if topic_of(source) == name)
             return any(any(map(int.__gt__, start, topic.ends())) for start in starts)
+        if "count each id only once" in refusal:
+            return bool(self.kafka) and any(it.drops_repeats for it in self.releases[-1].job.sources.values())
         if "earlier release" in refusal:
             return self.has_inherited and bool(topic.lost)
         # Neither Apache Kafka nor an earlier release keeps the times of records that are gone.
@@ -268,6 +275,7 @@ class Story:
                 return covered(ledger, release, epoch) == ends and CATCHING_UP not in answers
 
         wait_until("the views have all records", has_all)
+        self.read |= {topic: ends[name] for name, topic in release.topics.items()}
         if self.kafka:
             return
         with self.cluster.connect() as ledger:

@@ -12,7 +12,7 @@ from typing import Any
 
 from checker.kafka import CREATE_TOPICS, Link, array, pack, text
 
-from .cluster import PATIENCE_S, wait_until
+from .cluster import PATIENCE_S, Cluster, wait_until
 
 PARTITIONS = 2
 DELETE_TOPICS, DELETE_RECORDS, ALTER_SETTINGS = 20, 21, 44
@@ -188,3 +188,15 @@ class Topic:
         (host, port), link = self.broker.split(":"), Link.__new__(Link)
         link.socket = socket.create_connection((host, int(port)), PATIENCE_S)
         return link
+
+
+def start(cluster: Cluster, kafka: str | None, prefix: str, names: tuple[str, ...]) -> dict[str, Topic]:
+    """Starts the job of `job.sql`, and gives its topics by their names without the prefix."""
+    options = f"--job job.sql --machines 1 --workers 2 --interval 300ms --partitions {PARTITIONS}".split()
+    if not kafka:
+        cluster.start(*options)
+        return {name: Topic(cluster.log, name) for name in names}
+    topics = {name: Topic(kafka, prefix + name) for name in names}
+    (cluster.folder / "kafka.toml").write_text(f"[kafka]\nbrokers = ['{kafka}']\n")
+    cluster.start(*options, "--connections", "kafka.toml")
+    return topics

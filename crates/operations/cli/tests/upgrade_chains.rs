@@ -35,3 +35,14 @@ fn each_epoch_is_postgresqls_answer_through_chains_of_upgrades_on_apache_kafka()
 fn each_epoch_is_postgresqls_answer_through_chains_of_upgrades_with_windows() {
     run_chains(&["--windows"]);
 }
+
+#[test]
+fn what_has_counted_goes_on_counting_through_chains_of_upgrades_with_idle_partitions() {
+    run_chains(&["--idle"]);
+}
+
+#[test]
+fn what_has_counted_goes_on_counting_on_apache_kafka_while_partitions_are_added() {
+    let broker = Broker::start();
+    run_chains(&["--idle", "--kafka", &broker.address.to_string()]);
+}
