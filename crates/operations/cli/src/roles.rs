@@ -87,6 +87,9 @@ fn plan(PlanRequest { statements, previous, release, drops, version, parts }: Pl
          `start_offsets`, `compacted`, `inherited`, `timestamps`, METADATA, WATERMARK, now(), a rounded time or \
          regexp_extract()"
     );
+    if version >= ClusterVersion::FOURTH {
+        job = job.renewing_watermarks(previous.as_ref(), release)?;
+    }
     job = match &previous {
         Some(previous) if version >= ClusterVersion::THIRD => job.succeeding(previous, parts.as_deref(), &drops)?,
         Some(previous) if version >= ClusterVersion::SECOND => job.inheriting(previous, parts.as_deref(), &drops)?,

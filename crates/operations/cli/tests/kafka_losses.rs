@@ -177,12 +177,14 @@ fn a_source_whose_ids_may_have_been_used_again_cannot_be_changed() {
     story.run(
         r#"ids() { sed "s/n INT/n INT${3-}/; s/'t'/'t', dedup_by = 'n', dedup_for = '$2'/" $1 > ids.sql; }
         add 0 1 1 2; wait_for 3; ids job.sql '1 day'; upgrade ids.sql
-        ids job.sql '1 day' ', note TEXT'; upgrade ids.sql; caught_up 'SELECT sum FROM total'
-        ids next.sql '1 day' ', note TEXT'; upgrade ids.sql"#,
+        caught_up 'SELECT sum FROM total'; ids next.sql '1 day'; upgrade ids.sql"#,
     );
     assert_eq!(story.run(BOTH), "3|5");
-    let refusal = story.run("ids next.sql '1 millisecond'; upgrade ids.sql || true");
-    assert!(refusal.contains("nothing was changed") && refusal.contains("count each id only once"), "{refusal}");
+    // However young the cluster is, the ids would be remembered from the upgrade on.
+    for change in ["'1 day' ', note TEXT'", "'1 millisecond'"] {
+        let refusal = story.run(&format!("ids next.sql {change}; upgrade ids.sql || true"));
+        assert!(refusal.contains("nothing was changed") && refusal.contains("count each id only once"), "{refusal}");
+    }
     let refusal = story.run("upgrade ids.sql --drop 'reused ids of t' || true");
     assert!(refusal.contains("would let views lack records"), "{refusal}");
     story.run("add 0 3; wait_for 4");

@@ -39,7 +39,8 @@ pub enum Waiver<'a> {
 impl<'a> Waiver<'a> {
     /// The one that `drop` stands for, if that is of a source's or a topic's records.
     pub fn of_records(drop: &'a str) -> Option<Waiver<'a>> {
-        let kinds = [Self::Expired, Self::Compacted, Self::EarlierRecords, Self::KnownOrder, Self::ReusedIds];
+        let kinds =
+            [Self::Expired, Self::Compacted, Self::EarlierRecords, Self::KnownOrder, Self::ReusedIds, Self::Lateness];
         kinds.into_iter().find_map(|kind| drop.strip_prefix(&kind("").to_string()).map(kind))
     }
 

@@ -8,12 +8,12 @@ use weir::topics::Topics;
 use weir::{Key, Pipeline, SideOutput, Stream};
 use weir_engine::{BatchSetup, Maps};
 use weir_sql::views::StoredView;
-use weir_views::{Clock, Plan, Role};
+use weir_views::{Plan, Role};
 
 use crate::catch_up::{CatchUp, Part};
 use crate::clocks::JobClocks;
 use crate::copying::Copying;
-use crate::health::{self, Failed};
+use crate::health::{self, Failed, Listed};
 use crate::job::Output;
 use crate::lending::{self, Loans};
 use crate::lineage::Lineage;
@@ -21,7 +21,7 @@ use crate::order::{Order, keyed_topics};
 use crate::read_by::reader_at_version_3;
 use crate::reserve::Parts;
 use crate::starts::Origins;
-use crate::{publish, rejects, sightings, sink, source, steps, table};
+use crate::{publish, rejects, sightings, sink, source, steps, table, watermarks};
 
 /// More would keep a barrier waiting.
 const MOST_BUFFERED_BYTES: usize = 8 << 20;
@@ -42,8 +42,8 @@ pub(crate) struct Graph<'a> {
 pub(crate) fn lay_out(
     pipeline: &Pipeline,
     parts: Parts,
-    partial_topics: &BTreeSet<String>,
-    once_keyed: &BTreeSet<String>,
+    (partial_topics, once_keyed): (&BTreeSet<String>, &BTreeSet<String>),
+    watermarks_table: Option<&String>,
     order: Order,
 ) {
     let (ledger, rejects) = (Ledger::new(pipeline), pipeline.side_output());
@@ -79,9 +79,13 @@ pub(crate) fn lay_out(
             sources.extend(source::read(&graph, topic, &rejects));
         }
     };
+    let watermarks = watermarks_table.map(|table| watermarks::view_of(table));
     if !graph.clocks.is_empty() {
         plan.sources().for_each(|(part, source)| read(&mut sources, part, &source.topic));
-        graph.clocks.lay_out(pipeline, &ledger, names_of_clocks(&plan, &outputs));
+    }
+    if !graph.clocks.is_empty() || watermarks.is_some() {
+        let rows = graph.clocks.lay_out(pipeline, watermarks::rows_of(shown));
+        watermarks::write(rows, &ledger, watermarks.as_ref());
     }
     for (part, node) in plan.nodes.iter().enumerate() {
         let inputs = Vec::from_iter(node.inputs.iter().map(|&input| branch(&mut streams[input])));
@@ -107,10 +111,10 @@ pub(crate) fn lay_out(
     let views = views.collect();
     // Workers of cluster version 1 have no such state.
     let lineage = (order != Order::Arrival).then(|| Lineage::new(pipeline));
-    let origins = catch_up.is_third.then(|| Origins::of(pipeline, &plan));
+    let origins = catch_up.is_third.then(|| Origins::of(pipeline, &plan, shown));
     let staged = outputs().filter(|(_, it)| it.is_staged).map(|(part, it)| (part, it.view.name.clone())).collect();
-    let (health, judged) =
-        health::judge(pipeline, &catch_up, graph.failures.into_stream(), (views, staged), (lineage, origins));
+    let (failures, listed) = (graph.failures.into_stream(), Listed { views, watermarks, staged });
+    let (health, judged) = health::judge(pipeline, (&catch_up, &graph.clocks), failures, listed, (lineage, origins));
     let mut judged = Some(judged);
     branch(&mut judged).write_to(ledger.table());
     let topics = all.iter().any(|it| it.topic.is_some() && !it.is_former).then(|| Topics::new(pipeline));
@@ -131,19 +135,9 @@ pub(crate) fn lay_out(
             _ if output.is_former => {}
             Some(_) if output.awaits_place_in(all) => {}
             Some((topics, topic)) => sink::write(pipeline, edits, output, health.of(part), topics, topic),
-            None => edits.write_to(table::ViewTable::new(&ledger, output)),
+            None => edits.write_to(table::ViewTable::new(&ledger, &output.view, output.is_staged)),
         }
     }
-}
-
-/// While an upgrade is staged, a name stands for the source that serves.
-fn names_of_clocks(plan: &Plan, outputs: &[Output]) -> BTreeMap<Clock, String> {
-    let is_shown = plan.needed_by(outputs.iter().filter(|it| !it.is_staged && !it.is_former).map(|it| it.node));
-    let mut sources = Vec::from_iter(plan.sources().map(|(part, _)| part));
-    sources.sort_by_key(|&part| is_shown[part]);
-    let by_name = sources.iter().map(|&part| (plan.nodes[part].owner.clone(), Clock::Watermark(plan.nodes[part].id)));
-    let by_name = BTreeMap::from_iter(by_name.chain([("now()".into(), Clock::Now)]));
-    by_name.into_iter().map(|(name, clock)| (clock, name)).collect()
 }
 
 /// One more stream with all records of `stream`.

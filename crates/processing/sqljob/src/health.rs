@@ -22,9 +22,11 @@ use weir_sql::views::{StoredView, directory_schema, write_directory};
 use weir_views::{Failure, Failures};
 
 use crate::catch_up::CatchUp;
+use crate::clocks::JobClocks;
 use crate::exchange::{Hashed, deliver};
 use crate::graph::Graph;
 use crate::lineage::Lineage;
+use crate::replacements;
 use crate::starts::Origins;
 
 /// What PostgreSQL says of a materialized view that has not been filled.
@@ -83,13 +85,22 @@ impl Row for Directory {
     }
 }
 
-/// Keeps count of `failures`. Each of the directory's `views` comes with its part, and so does the view's name of each
-/// output that is `staged`.
+/// What the directory and the status name.
+pub(crate) struct Listed {
+    /// Each with its part.
+    pub views: Vec<(usize, StoredView)>,
+    /// That of the [watermarks](crate::watermarks), if those are in a hidden table.
+    pub watermarks: Option<StoredView>,
+    /// By its part, the view's name of each output that is staged.
+    pub staged: BTreeMap<usize, String>,
+}
+
+/// Keeps count of `failures`.
 pub(crate) fn judge(
     pipeline: &Pipeline,
-    catch_up: &Rc<CatchUp>,
+    (catch_up, clocks): (&Rc<CatchUp>, &Rc<JobClocks>),
     failures: Stream<Failed>,
-    (views, staged): (Vec<(usize, StoredView)>, BTreeMap<usize, String>),
+    Listed { views, watermarks, staged }: Listed,
     (lineage, origins): (Option<Lineage>, Option<Origins>),
 ) -> (Health, Stream<Directory>) {
     let ((here, _), health, keying) = (pipeline.share(), Health::default(), catch_up.clone());
@@ -102,6 +113,8 @@ pub(crate) fn judge(
         first: BTreeMap::new(),
         changed: (0..catch_up.parts.len()).collect(),
         catch_up: catch_up.clone(),
+        clocks: clocks.clone(),
+        staged: staged.keys().copied().collect(),
         workers: pipeline.owners().one_token_each(),
         asks: (here == 0 && !catch_up.is_third).then(|| pipeline.environment().clone()),
     });
@@ -119,6 +132,7 @@ pub(crate) fn judge(
                 health: health.clone(),
                 catch_up: catch_up.clone(),
                 views,
+                watermarks,
                 staged,
                 generation: pipeline.generation(),
                 lineage,
@@ -156,6 +170,9 @@ struct Counting {
     /// The parts for which `first` may be out of date.
     changed: BTreeSet<usize>,
     catch_up: Rc<CatchUp>,
+    clocks: Rc<JobClocks>,
+    /// The outputs that are.
+    staged: Vec<usize>,
     /// A token of each.
     workers: Vec<Token>,
     /// One worker asks whether an upgrade waits, so that all hear the same.
@@ -189,8 +206,15 @@ impl BatchOperator for Counting {
                 self.first.insert(part, postcard::from_bytes(error)?);
             }
         }
-        let is_replaying = self.catch_up.is_replaying.iter().any(|source| source.get());
+        let is_replaying = self.catch_up.has_past_to_read();
         let mut failed = self.first.clone();
+        if !self.staged.is_empty()
+            && !is_replaying
+            && let Some(error) =
+                replacements::failed_trial(&self.clocks).filter(|_| !planted("switch-trusts-a-new-source"))
+        {
+            failed.extend(self.staged.iter().map(|&part| (part, error.clone())));
+        }
         if let Some(meta) = self.asks.as_ref().filter(|_| self.catch_up.has_reserve()).map(|it| it.meta.clone())
             && output.wait(async move { meta.query(JobRelease).await.next.is_some() })
         {
@@ -210,6 +234,7 @@ struct Judging {
     health: Health,
     catch_up: Rc<CatchUp>,
     views: Vec<(usize, StoredView)>,
+    watermarks: Option<StoredView>,
     staged: BTreeMap<usize, String>,
     generation: Generation,
     /// The first epoch uses these up.
@@ -271,7 +296,8 @@ impl BatchOperator for Judging {
         if let Some(lineage) = self.lineage.take() {
             let is_new = self.catch_up.round() == 1 && self.catch_up.duty(0).is_new;
             let has_new_table = |part| self.catch_up.duty(part).is_new || self.catch_up.duty(part).refills;
-            lineage.trace(views.iter_mut().map(|(part, view)| (view, has_new_table(*part))).collect(), is_new, output);
+            let traced = views.iter_mut().map(|(part, view)| (view, has_new_table(*part)));
+            lineage.trace(traced.chain(self.watermarks.iter_mut().map(|view| (view, true))).collect(), is_new, output);
         }
         let shown = views.iter().map(|(part, view)| (part, &view.name));
         let stopped = shown.chain(&self.staged).filter(|_| self.writes_directory).filter_map(|(part, name)| {
@@ -293,7 +319,7 @@ impl BatchOperator for Judging {
             for (part, StoredView { name, problem, .. }) in views.iter_mut() {
                 *problem = problems[*part].as_ref().map(|it| it.state.error(format!("\"{name}\" has no answer: {it}")));
             }
-            let directory = Directory(write_directory(views.iter().map(|(_, view)| view))?);
+            let directory = Directory(write_directory(views.iter().map(|(_, view)| view).chain(&self.watermarks))?);
             if self.written.replace(directory.clone()).as_ref() != Some(&directory) {
                 output.emit(directory);
             }

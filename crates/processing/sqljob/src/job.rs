@@ -17,7 +17,7 @@ use crate::catch_up::{NO_PARTIAL_PAST, whole_parts};
 use crate::order::{Order, keyed_topics};
 use crate::rejects::REJECTS;
 use crate::reserve::{FormerJob, Reserve};
-use crate::{provenance, replacements, staging};
+use crate::{provenance, staging, watermarks};
 
 /// Begins a stored job. The plan inside has a version of its own.
 const HEADING: &str = "weir-sql-1:";
@@ -40,6 +40,7 @@ pub struct SqlJob {
     ///
     /// A name passes only from one job to its direct successor, so a table never misses an epoch.
     /// A sink that an upgrade has added also has its first name here, under [`first_name_of`] its topic.
+    /// From cluster version 4 on, so has the table of its [watermarks].
     names: BTreeMap<String, String>,
     names_made: u64,
     views: BTreeSet<String>,
@@ -154,10 +155,6 @@ impl SqlJob {
                 _ => _ = partial_topics.insert(waiver.to_string()),
             }
         }
-        if let Some(previous) = previous {
-            let (old, new) = (previous.serving().read()?, self.read()?);
-            replacements::check_lateness((&old.0, &old.1), (&new.0, &new.1), drops)?;
-        }
         for topic in self.sinks.intersection(&self.former_sinks) {
             ensure!(
                 Waiver::EarlierRecords(topic).is_in(drops),
@@ -167,6 +164,29 @@ impl SqlJob {
             );
         }
         Ok(SqlJob { partial_topics, former_sinks: &self.former_sinks - &self.sinks, ..self })
+    }
+
+    /// From cluster version 4 on: gives it a new table of [watermarks], if that of the `previous` job may have a row that
+    /// this `release` would leave standing.
+    pub fn renewing_watermarks(mut self, previous: Option<&SqlJob>, release: u64) -> Result<SqlJob> {
+        let names_in = |job: &SqlJob| anyhow::Ok(BTreeSet::from_iter(watermarks::rows_of(&job.read()?.0).into_keys()));
+        let serving = previous.map(SqlJob::serving);
+        let (old, new) = (serving.map(names_in).transpose()?.unwrap_or_default(), names_in(&self)?);
+        // Nothing says what the jobs before the first with such a name have left there, unless there was just one.
+        let is_first_change = serving.is_some() && release <= FIRST_RELEASE + 1;
+        let table = match serving.and_then(|it| it.names.get(WATERMARKS)) {
+            None if release <= FIRST_RELEASE || old.is_empty() && new.is_empty() => return Ok(self),
+            Some(table) if old.is_subset(&new) => table.clone(),
+            None if old.is_subset(&new) && is_first_change => WATERMARKS.to_owned(),
+            _ => format!("{HIDDEN}{release}_{WATERMARKS}"),
+        };
+        self.names.insert(WATERMARKS.to_owned(), table);
+        Ok(self)
+    }
+
+    /// The hidden table that is shown as `watermarks`, unless the table of that name will do.
+    fn watermarks_table(&self) -> Option<&String> {
+        self.names.get(WATERMARKS).filter(|table| *table != WATERMARKS && !self.views.contains(WATERMARKS))
     }
 
     /// Has it follow the `previous` job at cluster version 3. It is staged if it changes a view or a sink, unless the upgrade
@@ -182,6 +202,7 @@ impl SqlJob {
         } else if Waiver::WayBack.is_in(drops) || !staging::changes_any(&old.1, &self.read()?.1, whole.as_ref()) {
             return self.inheriting(previous, parts, &[Waiver::WayBack.to_string()].into());
         }
+        staging::check_sinks(&self.read()?.0, &old.0)?;
         let mut states = reserve.states.clone();
         states.retain(|table, _| self.has_table(table));
         self.serving = Some(Box::new(serving.clone()));
@@ -288,7 +309,9 @@ impl SqlJob {
     pub fn readers(&self) -> Result<BTreeMap<String, String>> {
         let (plan, outputs) = self.serving().read()?;
         let views = outputs.into_iter().filter(|it| it.topic.is_none()).map(|it| it.view);
-        Ok(views.filter_map(|it| Some((it.table, reader_of(&plan, plan.relation(&it.name)?)?))).collect())
+        let read = views.filter_map(|it| Some((it.table, reader_of(&plan, plan.relation(&it.name)?)?)));
+        let own = self.serving().watermarks_table().map(|it| (it.clone(), "the job keeps its watermarks there".into()));
+        Ok(read.chain(own).collect())
     }
 
     /// Whether it writes to any topic.
@@ -306,17 +329,18 @@ impl SqlJob {
     pub fn lay_out_by(&self, order: Order, pipeline: &Pipeline) {
         let has_ledger = pipeline.environment().connections.postgres.is_none();
         assert!(has_ledger, "a job in SQL writes to Weir's own ledger, and cannot have the setting `postgres`");
-        let parts = self.read().and_then(|(plan, outputs)| match &self.serving {
-            Some(serving) => Ok(staging::beside((plan, outputs), serving.read()?)),
-            None => self.inheritance.reserve.beside(plan, outputs),
-        });
-        crate::graph::lay_out(
-            pipeline,
-            parts.expect("they have been checked"),
-            &self.partial_topics,
-            &self.inheritance.keyed_topics,
-            order,
-        );
+        let (plan, outputs) = self.read().expect("it has been checked");
+        let serving = self.serving.as_ref().map(|it| it.read().expect("so has that"));
+        let is_first_job = pipeline.environment().meta.job().is_first();
+        for topic in staging::repeating_topics(&plan, serving.as_ref().map(|it| &it.0), is_first_job) {
+            pipeline.tolerate(&topic, weir::Hazard::Repeats);
+        }
+        let parts = match serving {
+            Some(serving) => staging::beside((plan, outputs), serving),
+            None => self.inheritance.reserve.beside(plan, outputs).expect("so has its reserve"),
+        };
+        let (drops, once_keyed) = (&self.partial_topics, &self.inheritance.keyed_topics);
+        crate::graph::lay_out(pipeline, parts, (drops, once_keyed), self.serving().watermarks_table(), order);
     }
 
     /// The plan and outputs of the job that serves, then those in its reserve, newest first, and then any that are staged.

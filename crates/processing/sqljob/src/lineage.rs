@@ -27,7 +27,7 @@ struct Incarnation {
 
 impl Lineage {
     pub fn new(pipeline: &Pipeline) -> Lineage {
-        let views = pipeline.common("the views' tables", async |_, _| Ok(Default::default()));
+        let views = pipeline.common("the views' tables", async |_, _, _| Ok(Default::default()));
         Lineage {
             views,
             first_epoch: pipeline.first_epoch().0,

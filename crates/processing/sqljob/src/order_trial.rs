@@ -49,7 +49,7 @@ pub(crate) async fn find_conflict(
             return Ok(());
         }
         let ends = topic.ends(&starts).await?;
-        look_up(&environment.host, &topic, statement, &mut looked_up).await?;
+        look_up(environment, &topic, statement, &mut looked_up).await?;
         for (&partition, start) in &mut starts {
             *start = first_offset(&looked_up, statement, partition).min(ends[&partition]).max(*start);
         }

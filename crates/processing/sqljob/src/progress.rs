@@ -25,6 +25,16 @@ pub(crate) fn rules_now(pipeline: &Pipeline, order: Order) -> Rules {
     }
 }
 
+/// Whether the source with this name has listed any record of `topic` in `rejects`, in this job or an earlier one.
+pub(crate) fn has_listed_any(pipeline: &Pipeline, source: &str, topic: &str) -> bool {
+    !pipeline.marks(&name_of_rejects(pipeline, source, topic)).is_empty()
+}
+
+fn name_of_rejects(pipeline: &Pipeline, source: &str, topic: &str) -> String {
+    let [identity, edition] = [pipeline.identity_of(topic), pipeline.edition_of(topic)].map(Option::unwrap_or_default);
+    format!("the rejects of {source}, in {identity}, edition {edition}")
+}
+
 /// An offset for each of some partitions.
 pub(crate) struct Marks {
     name: String,
@@ -39,6 +49,10 @@ impl Marks {
 
     pub fn get(&self, partition: u32) -> Option<i64> {
         self.offsets.borrow().get(&partition).copied()
+    }
+
+    pub fn all(&self) -> BTreeMap<u32, i64> {
+        self.offsets.borrow().clone()
     }
 
     pub fn set(&self, partition: u32, offset: i64) {
@@ -71,9 +85,7 @@ impl Progress {
     /// That of the source `part`, which reads `topic`.
     pub fn of(graph: &Graph<'_>, part: usize, topic: &str) -> Progress {
         let (pipeline, source) = (graph.pipeline, &graph.catch_up.parts[part].name);
-        let [identity, edition] =
-            [pipeline.identity_of(topic), pipeline.edition_of(topic)].map(Option::unwrap_or_default);
-        let rejects = format!("the rejects of {source}, in {identity}, edition {edition}");
+        let rejects = name_of_rejects(pipeline, source, topic);
         Progress {
             part,
             catch_up: graph.catch_up.clone(),
@@ -104,8 +116,7 @@ impl Progress {
             let judged = if duty.is_new { self.unlisted_from(partition).min(offset) } else { offset };
             self.current_from.set(partition, self.current_from.get(partition).map_or(judged, |it| it.min(judged)));
         }
-        // A source in reserve lists nothing.
-        if !duty.is_new && !self.catch_up.parts[self.part].is_former {
+        if !duty.is_new && !self.catch_up.holds_rejects_back(self.part) {
             self.listed_before.raise(partition, if duty.is_behind { beginning } else { offset });
         }
     }

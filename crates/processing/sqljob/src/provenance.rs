@@ -35,10 +35,9 @@ pub(crate) fn trace(
     let returning = parts_of(plan, outputs).filter(|part| known.get(part).is_some_and(|it| it.0)).collect();
     let is_unbroken = forerunners.first().and_then(|it| it.0.provenance.as_ref()).is_some_and(|it| it.is_unbroken);
     let replacements = forerunners.first().map(|old| replacements::find((&old.0, &old.1), (plan, outputs)));
-    let alike = replacements.into_iter().flatten().filter(|(old, new)| old.1.start == new.1.start);
-    let replacing = alike.map(|(_, (node, _))| name_of(node)).collect();
+    let replacements = replacements.unwrap_or_default();
     if is_unbroken {
-        return Provenance { returning, replacing, is_unbroken, began_in_sql, ..Provenance::default() };
+        return Provenance { returning, replacements, is_unbroken, began_in_sql, ..Provenance::default() };
     }
     let mut unproved = BTreeSet::from_iter(parts_of(plan, outputs).filter(|it| !known.get(it).is_some_and(|it| it.1)));
 
@@ -59,7 +58,7 @@ pub(crate) fn trace(
         let parts = upstream(plan, nodes).map(name_of).chain(own.iter().map(|it| it.state.clone()));
         to_prove.extend(parts.filter(|part| unproved.remove(part)).map(|part| (part, relation.name.clone())));
     }
-    Provenance { unproved, to_prove, returning, replacing, is_unbroken, began_in_sql }
+    Provenance { unproved, to_prove, returning, replacements, is_unbroken, began_in_sql }
 }
 
 /// Has `plan` say which parts are unproved of those that only the `other` job has, which runs beside it.

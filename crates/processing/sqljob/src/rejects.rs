@@ -1,22 +1,30 @@
 //! The records that do not fit their sources.
 //!
-//! What a source in [reserve](crate::reserve) rejects may count in all views that are shown. So it is listed only if that
-//! source comes back. A source that comes back and reads its topic again does not list again what it has listed before.
+//! What a source that is [staged](crate::staging) or in [reserve](crate::reserve) rejects may count in all views that are
+//! shown. So it is listed only once that source's own views are.
+//!
+//! A source that comes back and reads its topic again does not list again what it has listed before. Late records are the
+//! exception, since others may be late the second time.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Bound::{Excluded, Unbounded};
+use std::ops::Range;
 use std::rc::Rc;
 
 use anyhow::Result;
 use serde::{Deserialize, Serialize};
 use weir::ledger::ColumnType::{BigInt, Text};
 use weir::ledger::{Cells, Row, TableSchema};
-use weir::{Data, Stream};
+use weir::{Data, Environment, Stream};
+use weir_catalog::ledger::WATERMARKS;
 use weir_engine::{BatchOperator, BatchOutput, Maps};
+use weir_ledger::{Piece, Reader, Scan, Value};
+use weir_runtime::faults::planted;
 
 use crate::catch_up::CatchUp;
 use crate::exchange::deliver;
 use crate::graph::Graph;
+use crate::lateness::LATE;
 use crate::order::Order;
 use crate::progress::Progress;
 
@@ -42,6 +50,36 @@ impl Row for Reject {
     }
 }
 
+/// Whether the table has a late record of `topic` among these `offsets`.
+pub(crate) async fn lists_late(
+    Environment { host, meta, store, .. }: &Environment,
+    topic: &str,
+    offsets: &BTreeMap<u32, Range<i64>>,
+) -> Result<bool> {
+    let snapshot = Reader::new(host.clone(), meta.clone(), store.clone()).snapshot().await;
+    let has_had_clocks = snapshot.relations().iter().any(|it| it.name.ends_with(WATERMARKS));
+    // A job in Rust may have had a table of that name.
+    let is_own = snapshot.relation(REJECTS).is_ok_and(|it| it.columns.starts_with(&Reject::schema().columns));
+    if !has_had_clocks || !is_own {
+        return Ok(false);
+    }
+    let is_late = |row: &Vec<Value>| match &row[..] {
+        [Value::String(name), Value::Integer(partition), Value::Integer(offset), Value::String(reason)] => {
+            let is_among = offsets.get(&(*partition as u32)).is_some_and(|it| it.contains(offset));
+            is_among && name == topic.as_bytes() && reason.starts_with(LATE.as_bytes())
+        }
+        _ => false,
+    };
+    let scan = Scan { projection: Some((0..4).collect()), ..Scan::of(REJECTS) };
+    let Piece { reads, mut decoder } = snapshot.plan(&scan).await?;
+    for spans in reads {
+        if decoder.decode(snapshot.read(&spans).await?)?.to_rows().iter().any(is_late) {
+            return Ok(true);
+        }
+    }
+    Ok(false)
+}
+
 /// Takes each reject with the part that is its source, and gives those that are to be listed.
 pub(crate) fn listed(graph: &Graph<'_>, rejects: Stream<(usize, Reject)>) -> Stream<Reject> {
     // Workers of cluster version 1 have no such state, and no reserve.
@@ -55,6 +93,13 @@ pub(crate) fn listed(graph: &Graph<'_>, rejects: Stream<(usize, Reject)>) -> Str
         kept: setup.minor_maps("unlisted rejects"),
         found: progress(),
         now: progress(),
+        repeating: graph
+            .clocks
+            .successions
+            .iter()
+            .filter(|it| it.is_on_trial && it.has_digests)
+            .map(|it| it.new)
+            .collect(),
         may_have_unlisted: false,
         catch_up: graph.catch_up.clone(),
     })
@@ -66,6 +111,8 @@ struct Listing {
     /// Each source's, as this generation found it.
     found: BTreeMap<usize, Progress>,
     now: BTreeMap<usize, Progress>,
+    /// The sources that are shown to accept the same records as those that they replace.
+    repeating: BTreeSet<usize>,
     may_have_unlisted: bool,
     catch_up: Rc<CatchUp>,
 }
@@ -80,7 +127,7 @@ impl BatchOperator for Listing {
 
     fn process(&mut self, rejects: Vec<Self::Input>, output: &BatchOutput<Reject>) -> Result<()> {
         for (partition, (part, reject)) in rejects {
-            if !self.catch_up.parts[part].is_former {
+            if !self.catch_up.holds_rejects_back(part) {
                 self.list(part, reject, output);
             } else if !self.catch_up.is_retired(part) {
                 let name = postcard::to_stdvec(&(self.catch_up.key_of(part), partition, reject.offset))?;
@@ -98,8 +145,11 @@ impl BatchOperator for Listing {
 impl Listing {
     fn list(&self, part: usize, reject: Reject, output: &BatchOutput<Reject>) {
         self.now[&part].last_reject.raise(reject.partition, reject.offset);
+        let may_be_news = reject.reason.starts_with(LATE) && !self.repeating.contains(&part);
         // One generation meets no reject twice, but not all in order.
-        if reject.offset >= self.found[&part].unlisted_from(reject.partition) {
+        if reject.offset >= self.found[&part].unlisted_from(reject.partition)
+            || may_be_news && !planted("returning-source-lists-no-late-record")
+        {
             output.emit(reject);
         }
     }
@@ -128,7 +178,7 @@ impl Listing {
             after = entries.get(ENTRIES_AT_ONCE - 1).map(|(name, _)| name.clone());
             for (name, reject) in entries {
                 let source = sources.get(postcard::take_from_bytes::<&str>(&name)?.0).copied();
-                if source.is_some_and(|part| self.catch_up.parts[part].is_former) {
+                if source.is_some_and(|part| self.catch_up.holds_rejects_back(part)) {
                     continue;
                 }
                 self.kept.set(&partition, &name, None);

@@ -13,9 +13,9 @@ use std::task::{Context, Poll, ready};
 use anyhow::{Result, bail, ensure};
 use async_trait::async_trait;
 use weir::log::{Decoder, Kept, Replay, Topic, TopicReader};
-use weir::{Appended, Edition, Partitions, Reader, Source};
+use weir::{Appended, Edition, Environment, Partitions, Reader, Source};
+use weir_runtime::Moment;
 use weir_runtime::faults::{planted, reached, show};
-use weir_runtime::{Host, Moment};
 
 use crate::backfill::Backfill;
 use crate::backlog::Backlog;
@@ -23,6 +23,7 @@ use crate::catch_up::{CatchUp, Duty};
 use crate::clocks::JobClocks;
 use crate::graph::Graph;
 use crate::progress::{Marks, Progress};
+use crate::quiet::{Quiet, Sight};
 use crate::source::{Audience, Read};
 use crate::starts;
 
@@ -52,6 +53,8 @@ struct Sources {
     /// Where history ends, in a round that has a [`Backfill`].
     ends_of_history: Marks,
     clocks: Rc<JobClocks>,
+    /// Whether an operator has let the job go on without what compaction had removed.
+    has_census: Cell<bool>,
 }
 
 impl Sources {
@@ -66,13 +69,17 @@ impl Sources {
         replaying.map(|(source, _)| starts::first_offset(&self.starts, source, partition)).min().unwrap_or(i64::MAX)
     }
 
+    fn quiet(&self) -> Option<&Rc<Quiet>> {
+        self.clocks.quiet.get(&self.all[0].1.topic)
+    }
+
     fn first_part(&self) -> usize {
         self.all[0].0
     }
 }
 
 pub(crate) struct Replayable<D> {
-    host: Host,
+    environment: Environment,
     topic: Rc<Topic<D>>,
     /// What new views wait for, if a source is new too.
     backlog: Option<Backlog>,
@@ -97,9 +104,10 @@ impl<D> Replayable<D> {
         let (starts, ends_of_history) =
             (pipeline.starts_of(name), Marks::new(pipeline, format!("the history of {name}")));
         let (catch_up, clocks) = (graph.catch_up.clone(), graph.clocks.clone());
-        let sources = Rc::new(Sources { catch_up, all, starts, ends_of_history, clocks });
-        let (host, (fingerprints, excused, excused_starts)) = (pipeline.environment().host.clone(), Default::default());
-        Replayable { host, topic, backlog, sources, progress, fingerprints, excused, excused_starts }
+        let sources = Rc::new(Sources { catch_up, all, starts, ends_of_history, clocks, has_census: Cell::new(false) });
+        let (environment, (fingerprints, excused, excused_starts)) =
+            (pipeline.environment().clone(), Default::default());
+        Replayable { environment, topic, backlog, sources, progress, fingerprints, excused, excused_starts }
     }
 }
 
@@ -132,7 +140,7 @@ impl<D: Decoder> Partitions for Replayable<D> {
         }
         starts::note_partitions(known, offsets, is_first_read);
         for (_, source) in self.sources.all.iter().filter(|(_, source)| source.start.is_some()) {
-            let found = starts::look_up(&self.host, &self.topic, source, known).await?;
+            let found = starts::look_up(&self.environment, &self.topic, source, known).await?;
             if (found.is_some() || is_first_read)
                 && let Some((partition, offset)) = starts::first_loss(known, source, &self.topic.earliest().await?)
             {
@@ -260,6 +268,7 @@ impl<D: Decoder<Output = Read>> Source for Replayable<D> {
     }
 
     fn insist_on_census(&self, census: &str) {
+        self.sources.has_census.set(true);
         self.topic.insist_on_census(census);
     }
 
@@ -341,6 +350,7 @@ impl<D: Decoder<Output = Read>> ReplayingReader<D> {
         for progress in self.progress.take() {
             for (&partition, &offset) in &self.offsets {
                 progress.begin(partition, self.beginning(partition), offset);
+                self.sources.quiet().inspect(|quiet| quiet.begin(partition, offset));
                 if self.reads_beside() {
                     self.sources.ends_of_history.set(partition, self.end_of_history(partition));
                 }
@@ -355,8 +365,13 @@ impl<D: Decoder<Output = Read>> ReplayingReader<D> {
     /// What the job may lack excuses nothing in its history, which compaction may have thinned since it was read.
     fn excused_gaps(&self, reads_history: bool) -> Excused {
         let may_lack = self.sources.catch_up.parts[self.sources.first_part()].may_lack_compacted;
+        let is_first_read = !self.sources.has_census.get() && !planted("new-source-shares-an-excuse");
         let excused = self.offsets.iter().map(|(&partition, &offset)| {
-            let end = self.excused.get(&partition).map_or(0, |it| it.end).max(offset);
+            // A new source with a start takes no gap, whatever the first reader of its topic does without.
+            let insisted = self.sources.first_needed(partition, |it, duty| {
+                is_first_read && duty.is_behind && it.start.is_some() && !it.allows_compaction
+            });
+            let end = self.excused.get(&partition).map_or(0, |it| it.end).min(insisted).max(offset);
             let strict = self.sources.first_needed(partition, |it, duty| !(it.allows_compaction && duty.is_behind));
             // The job's own reader judges all from its offset on, and a backfill may find more of that gone later.
             let is_backfill = reads_history && self.reads_beside();
@@ -399,11 +414,22 @@ impl<D: Decoder<Output = Read>> ReplayingReader<D> {
     }
 
     fn note_quiet_partitions(&self, unused: usize) {
-        for lateness in self.sources.all.iter().filter_map(|(part, _)| self.sources.clocks.sources.get(part)) {
-            let is_chasing = self.chases() && self.is_replaying(unused);
-            for (partition, offset) in self.offsets(unused) {
-                let reader = self.reader.as_ref().filter(|_| !is_chasing && self.is_at_end(partition, offset));
-                lateness.note(partition, reader.map(|reader| reader.writable_for(partition)));
+        let Sources { all, clocks, catch_up, .. } = &*self.sources;
+        let timed = Vec::from_iter(all.iter().filter_map(|(part, _)| Some((*part, clocks.sources.get(part)?))));
+        if timed.is_empty() {
+            return;
+        }
+        let unanswered = self.unanswered();
+        for (partition, offset) in self.offsets(unused) {
+            let is_chased = self.chases() && self.backfill.as_ref().is_none_or(|it| it.position(partition).is_some());
+            if let Some(quiet) = self.sources.quiet() {
+                let writable_for = self.reader.as_ref().map(|it| it.writable_for(partition)).unwrap_or_default();
+                let is_answered = unanswered.iter().all(|(it, _)| *it != partition);
+                quiet.note(partition, Sight { offset, is_replaying: is_chased, writable_for, is_answered });
+            }
+            let is_at_end = self.is_at_end(partition, offset);
+            for (part, lateness) in &timed {
+                lateness.note(partition, is_at_end && !(is_chased && catch_up.duty(*part).is_behind));
             }
         }
     }

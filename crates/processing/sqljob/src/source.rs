@@ -22,6 +22,7 @@ use crate::backlog::Backlog;
 use crate::catch_up::{Batch, CatchUp, Duty};
 use crate::exchange::{Hashed, Outbox, Parcel, deliver, unpack};
 use crate::graph::Graph;
+use crate::lateness::Times;
 use crate::progress::Progress;
 use crate::rejects::Reject;
 use crate::replay::Replayable;
@@ -84,8 +85,8 @@ pub(crate) struct Row {
     /// Its source.
     pub part: usize,
     pub about: About,
-    /// Until it is sent on: the time of its watermark's column, and its append time as the log has it, in microseconds.
-    times: (i64, i64),
+    /// Until it is sent on.
+    times: Times,
 }
 
 #[derive(Clone, Copy, Serialize, Deserialize, Data)]
@@ -108,11 +109,6 @@ pub(crate) fn read(
     let horizons =
         BTreeMap::from_iter(sources.iter().filter_map(|(part, it)| Some((*part, it.dedup.as_ref()?.horizon))));
     let mut rows = decode(graph, topic, &sources).divert_errors(rejects);
-    // The first job's topics stay strict unless it says otherwise. An added job has to take a topic as it is.
-    let drops_repeats = horizons.len() == sources.len() && !graph.pipeline.environment().meta.job().is_first();
-    if drops_repeats || graph.plan.repeating_topics.contains(topic) {
-        graph.pipeline.tolerate(topic, weir::Hazard::Repeats);
-    }
     let timed = Vec::from_iter(sources.iter().filter(|(_, it)| it.watermark.is_some()).map(|(part, _)| *part));
     if !horizons.is_empty() || !timed.is_empty() {
         rows = drop_some(graph, topic, (horizons, timed), rows, rejects);
@@ -227,11 +223,10 @@ fn in_time(
 ) -> Stream<Result<Row, Row>> {
     let (clocks, topic) = (graph.clocks.clone(), topic.to_owned());
     let judge = move |row: Row| {
-        let (Row { part, times: (time, appended), .. }, About { partition, offset, is_history, .. }) =
-            (&row, row.about);
+        let (Row { part, times, .. }, About { partition, offset, is_history, .. }) = (&row, row.about);
         let verdicts = match clocks.sources.get(part) {
             Some(_) if is_history && !planted("history-keeps-its-late-records") => (None, Err(row)),
-            Some(it) if !is_history && let Err(reason) = it.judge(partition, *time, *appended, clocks.values()) => {
+            Some(it) if !is_history && let Err(reason) = it.judge((partition, offset), *times, clocks.values()) => {
                 (Some((*part, Reject { topic: topic.clone(), partition, offset, reason })), Err(row))
             }
             _ => (None, Ok(row)),
@@ -345,10 +340,11 @@ impl weir::log::Decoder for Decoder {
 }
 
 impl Decoder {
-    /// Stands for the append time where Apache Kafka gives none.
-    fn sent_ms(&self, timestamp_ms: i64) -> i64 {
+    /// Where Apache Kafka gives no append time, the record's timestamp stands for it, unless that cannot be true.
+    fn times(&self, event: i64, appended_ms: Option<i64>, timestamp_ms: i64) -> Times {
         let read_ms = self.read_ms.get();
-        if timestamp_ms > 0 { timestamp_ms.min(read_ms) } else { read_ms }
+        let known_ms = appended_ms.or(Some(timestamp_ms).filter(|it| (1..=read_ms).contains(it)));
+        Times { event, appended: known_ms.unwrap_or(read_ms).saturating_mul(1000), is_only_read: known_ms.is_none() }
     }
 
     #[inline]
@@ -378,7 +374,7 @@ impl Decoder {
                 id_bytes,
                 part,
                 about,
-                times: (time, appended_ms.unwrap_or_else(|| self.sent_ms(timestamp_ms)).saturating_mul(1000)),
+                times: self.times(time, appended_ms, timestamp_ms),
             }
         });
         (part, row)
@@ -477,7 +473,7 @@ pub(crate) fn rows_in(parcel: &Bytes, tagging: Tagging) -> Vec<(String, (Option<
             Tagging::Each => postcard::take_from_bytes(message).expect("its sender wrote it"),
         };
         let (about, values): (About, _) = postcard::take_from_bytes(message).expect("its sender wrote it");
-        let row = Row { bytes: parcel.slice_ref(values), id_bytes: None, part, about, times: (0, 0) };
+        let row = Row { bytes: parcel.slice_ref(values), id_bytes: None, part, about, times: Times::default() };
         (str::from_utf8(id).expect("an id is text").to_owned(), (about.appended_ms, row))
     };
     unpack(parcel).map(row).collect()

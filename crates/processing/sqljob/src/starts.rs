@@ -4,17 +4,18 @@
 //! the topic began when the job first read it, and a time. The coordinator does so once, and every checkpoint hands the
 //! answer on.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use anyhow::{Result, ensure};
-use weir::Pipeline;
 use weir::log::Topic;
+use weir::{Environment, Pipeline};
 use weir_engine::Offsets;
-use weir_runtime::{Host, faults::planted};
+use weir_runtime::faults::planted;
 use weir_sql::views::{StoredSource, StoredView};
 use weir_views::{Plan, Source, Start};
 
 use crate::catch_up::CatchUp;
+use crate::now;
 
 pub(crate) type ByPartition = BTreeMap<u32, i64>;
 
@@ -42,10 +43,14 @@ fn noted_offset(starts: &Offsets, source: &Source, partition: u32) -> i64 {
     }
 }
 
+/// Those that the job reads, given the `starts` of their topic. It is empty before cluster version 3.
+pub(crate) fn partitions(starts: &Offsets) -> BTreeSet<u32> {
+    starts.get(FIRST_READ).into_iter().flat_map(BTreeMap::keys).copied().collect()
+}
+
 /// That of each partition that the job reads. It is empty before cluster version 3, and negative if unknown.
 pub(crate) fn first_offsets(starts: &Offsets, source: &Source) -> ByPartition {
-    let partitions = starts.get(FIRST_READ).into_iter().flat_map(BTreeMap::keys);
-    partitions.map(|&partition| (partition, noted_offset(starts, source, partition))).collect()
+    partitions(starts).into_iter().map(|partition| (partition, noted_offset(starts, source, partition))).collect()
 }
 
 /// Notes the partitions in `offsets`. Those are where the topic begins, if this `is_first_read`.
@@ -71,7 +76,7 @@ pub(crate) async fn note_earlier_read<D>(topic: &Topic<D>, starts: &mut Offsets)
 /// Producers choose timestamps, so the records that are left say nothing of those that are gone. Unless Weir's own log
 /// knows that all which have expired were earlier, the source needs all of the partition.
 pub(crate) async fn look_up<D>(
-    host: &Host,
+    environment: &Environment,
     topic: &Topic<D>,
     source: &Source,
     starts: &mut Offsets,
@@ -81,7 +86,7 @@ pub(crate) async fn look_up<D>(
         return Ok(None);
     }
     ensure!(
-        time_ms <= host.wall_clock_ms(),
+        time_ms <= now::ask(environment).await.now_ms(&environment.host),
         "a source of the topic '{}' has a \"start_at\" in the future. Wait until then, or give an earlier time",
         source.topic
     );
@@ -96,7 +101,11 @@ pub(crate) async fn look_up<D>(
 
 /// The partition and the offset of a record that compaction has removed before the offsets that were `found` for the time
 /// of `source`. It may have been of a later time, wherever it lay.
-pub(crate) async fn find_gap<D>(topic: &Topic<D>, source: &Source, found: &ByPartition) -> Result<Option<(u32, i64)>> {
+pub(crate) async fn find_gap<D: 'static>(
+    topic: &Topic<D>,
+    source: &Source,
+    found: &ByPartition,
+) -> Result<Option<(u32, i64)>> {
     if source.allows_compaction || planted("start-trusts-a-compacted-topic") {
         Ok(None)
     } else {
@@ -114,10 +123,12 @@ pub(crate) fn first_loss(starts: &Offsets, source: &Source, earliest: &ByPartiti
 pub(crate) struct Origins(BTreeMap<usize, StoredSource>);
 
 impl Origins {
-    pub fn of(pipeline: &Pipeline, plan: &Plan) -> Origins {
+    /// The sources have the names that the `shown` plan gives them.
+    pub fn of(pipeline: &Pipeline, plan: &Plan, shown: &Plan) -> Origins {
         let describe = |(part, source): (usize, &Source)| {
             let first_offsets = first_offsets(&pipeline.starts_of(&source.topic), source).into_iter().collect();
-            let (name, topic) = (plan.nodes[part].owner.clone(), source.topic.clone());
+            let node = shown.nodes.iter().find(|it| it.id == plan.nodes[part].id).unwrap_or(&plan.nodes[part]);
+            let (name, topic) = (node.owner.clone(), source.topic.clone());
             (part, StoredSource { name, topic, is_known: true, first_offsets })
         };
         Origins(plan.sources().map(describe).collect())

@@ -5,9 +5,8 @@ use datafusion::arrow::array::{Array, ArrayRef, AsArray};
 use datafusion::arrow::datatypes::{Decimal128Type, Float64Type, Int64Type, TimestampMicrosecondType};
 use weir::Destination;
 use weir::ledger::{Cells, ColumnType, Ledger, Table};
-use weir_sql::views::{Cell, StoredColumn};
+use weir_sql::views::{Cell, StoredColumn, StoredView};
 
-use crate::job::Output;
 use crate::publish::Edits;
 
 pub(crate) struct ViewTable {
@@ -17,8 +16,8 @@ pub(crate) struct ViewTable {
 }
 
 impl ViewTable {
-    pub fn new(ledger: &Ledger, Output { view, is_staged, .. }: &Output) -> ViewTable {
-        let name = format!("{}table {}", if *is_staged { "staged " } else { "" }, view.name);
+    pub fn new(ledger: &Ledger, view: &StoredView, is_staged: bool) -> ViewTable {
+        let name = format!("{}table {}", if is_staged { "staged " } else { "" }, view.name);
         ViewTable { name, cells: view.cells(), table: ledger.table_of(view.schema()) }
     }
 }

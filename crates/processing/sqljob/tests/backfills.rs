@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
+use weir_runtime::version::{ClusterVersion, Versions};
 use weir_simulator::{PlantedBug, Simulation, check_seeds};
 use weir_sqljob::SqlJob;
 
@@ -53,16 +54,19 @@ fn once_records_have_expired_a_view_without_a_key_gives_its_rows_to_readers_sink
 
 #[test]
 fn a_view_that_lacks_a_row_which_is_too_long_gives_none_to_a_reader() {
-    add_a_reader_of_a_view_that_lacks_a_row(SqlJob::clone);
+    add_a_reader_of_a_view_that_lacks_a_row(SqlJob::clone, ClusterVersion::NEWEST);
 }
 
 #[test]
 fn nor_does_one_that_an_earlier_release_has_planned() {
-    add_a_reader_of_a_view_that_lacks_a_row(|job| as_of_0_3_0(job, &[]));
+    for version in [ClusterVersion::THIRD, ClusterVersion::NEWEST] {
+        add_a_reader_of_a_view_that_lacks_a_row(|job| as_of_0_3_0(job, &[]), version);
+    }
 }
 
-fn add_a_reader_of_a_view_that_lacks_a_row(stored: fn(&SqlJob) -> SqlJob) {
+fn add_a_reader_of_a_view_that_lacks_a_row(stored: fn(&SqlJob) -> SqlJob, newest: ClusterVersion) {
     check_seeds(0..1, async move |simulation| {
+        simulation.install(Versions { newest, ..Versions::SOURCE });
         let wide = "CREATE SOURCE events (id BIGINT, a TEXT, b JSONB) WITH (topic = 'events');
             CREATE MATERIALIZED VIEW wide AS SELECT * FROM events;";
         let (statements, job) = plan(wide, &[]);

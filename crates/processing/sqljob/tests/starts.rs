@@ -10,9 +10,9 @@ use weir_ledger::Scan;
 use weir_simulator::{Limp, PlantedBug, Simulation, check_seeds};
 use weir_sql::views::{read_directory, view_sources};
 
-use crate::judge::lines;
+use crate::judge::{covered, lines};
 use crate::stories::keep_log_for;
-use crate::trial::{PARTITIONS, Record, Trial, settings};
+use crate::trial::{PARTITIONS, Record, Trial, settings, view};
 use crate::way_back::expire;
 
 const ALL: &str = "CREATE SOURCE events (id BIGINT NOT NULL) WITH (topic = 'events');
@@ -218,39 +218,82 @@ fn a_source_without_a_start_can_be_read_again_from_where_the_job_first_found_its
     });
 }
 
-/// Compaction has taken the only record of the later time from the middle of a topic that takes long to read.
+/// Compaction has taken the only record of the time that this gives from the middle of a topic that takes long to read.
+async fn compact_one_record(simulation: &Simulation) -> (Trial, i64) {
+    let trial = Trial::start(simulation, settings(), "CREATE SOURCE others (id BIGINT) WITH (topic = 'others')").await;
+    trial.cluster.log().create_topic("events", 1).await.unwrap();
+    let time_ms = pause(simulation).await;
+    let producer = Producer::new(trial.cluster.log(), Default::default(), &["events"], |_| {}).await.unwrap();
+    for number in 0..200_u8 {
+        let (key, late_ms) = if number == 100 { (101, 1) } else { (number, -1) };
+        let value = Vec::from_iter((0..12_500).flat_map(|_| simulation.number(0..=u64::MAX - 1).to_le_bytes()));
+        producer.send_to(producer.topic("events").unwrap(), 0, time_ms + late_ms, Some(&[key]), Some(&value), 0).await;
+    }
+    producer.flush().await.unwrap();
+    let (meta, name) = (trial.cluster.tool().meta, String::from("events"));
+    let set_policy = async |policy: &str| {
+        let changes = [("cleanup.policy".into(), Some(policy.into()))].into();
+        meta.execute(ConfigureTopic { name: name.clone(), changes, is_trial: false }).await.unwrap();
+    };
+    set_policy("compact").await;
+    simulation.sleep(Duration::from_secs(400)).await;
+    trial.until("it is compacted", async || meta.query(CompactedEnds(name.clone())).await == [200]).await;
+    set_policy("delete").await;
+
+    (trial, time_ms)
+}
+
+fn limit_bandwidth(trial: &Trial, bandwidth: u64) {
+    let limp = Limp { bandwidth: Some(bandwidth), ..Limp::default() };
+    trial.cluster.machines().iter().for_each(|machine| machine.set_limp(limp));
+}
+
+#[test]
+fn a_topic_is_not_intact_however_far_its_first_gap_lies() {
+    check_seeds(0..1, async |simulation| {
+        let (trial, _) = compact_one_record(&simulation).await;
+        limit_bandwidth(&trial, 1 << 20);
+        let topic = weir::log::locate(&trial.cluster.tool(), "events", |_: weir::log::Record<'_>| ());
+        assert_eq!(topic.find_gap(&[(0, 0)].into()).await.unwrap(), None, "a trial does not get that far");
+        assert!(!topic.is_intact().await.unwrap());
+    });
+}
+
+/// The first source of a topic takes it as it finds it.
+#[test]
+fn a_source_with_a_start_does_not_share_the_excuse_of_a_first_read() {
+    let story = async |simulation: Simulation| {
+        let (trial, _) = compact_one_record(&simulation).await;
+        limit_bandwidth(&trial, 4 << 20);
+        let (slowed, until) = (simulation.clone(), simulation.elapsed() + Duration::from_secs(40));
+        simulation.on_fact(move |_: &weir_sqljob::RowsRead| {
+            slowed.keep_busy(Duration::from_secs(if slowed.elapsed() < until { 3 } else { 0 }));
+        });
+        trial.upgrade("CREATE SOURCE events (id BIGINT) WITH (topic = 'events')").await.unwrap();
+        let has_begun = async || covered(&trial.snapshot().await).await.values().any(|&offset| offset > 0);
+        trial.until("it has read some", has_begun).await;
+        trial.cluster.expect_failures();
+        trial.upgrade(&later("a", "start_offsets = '0:0'")).await.unwrap();
+        simulation.sleep(Duration::from_secs(200)).await;
+        let snapshot = trial.snapshot().await;
+        assert!(covered(&snapshot).await[&("events".into(), 0)] <= 100, "it lacks a record");
+        assert!(view(&snapshot, "a_total").await.is_err());
+        let problem = format!("{:?}", trial.cluster.report().await.unwrap().recoveries);
+        assert!(problem.contains("compaction has removed offset 100"), "{problem}");
+    };
+    check_seeds(0..1, story);
+    PlantedBug::new("new-source-shares-an-excuse", "it lacks a record").assert_caught(0..1, story);
+}
+
 #[test]
 fn a_time_is_refused_for_one_compacted_record_however_far_before_its_offset() {
     let story = async |simulation: Simulation| {
-        let trial =
-            Trial::start(&simulation, settings(), "CREATE SOURCE others (id BIGINT) WITH (topic = 'others')").await;
-        trial.cluster.log().create_topic("events", 1).await.unwrap();
-        let time_ms = pause(&simulation).await;
-        let producer = Producer::new(trial.cluster.log(), Default::default(), &["events"], |_| {}).await.unwrap();
-        for number in 0..200_u8 {
-            let (key, late_ms) = if number == 100 { (101, 1) } else { (number, -1) };
-            let value = Vec::from_iter((0..12_500).flat_map(|_| simulation.number(0..=u64::MAX - 1).to_le_bytes()));
-            producer
-                .send_to(producer.topic("events").unwrap(), 0, time_ms + late_ms, Some(&[key]), Some(&value), 0)
-                .await;
-        }
-        producer.flush().await.unwrap();
-        let (meta, name) = (trial.cluster.tool().meta, String::from("events"));
-        let set_policy = async |policy: &str| {
-            let changes = [("cleanup.policy".into(), Some(policy.into()))].into();
-            meta.execute(ConfigureTopic { name: name.clone(), changes, is_trial: false }).await.unwrap();
-        };
-        set_policy("compact").await;
-        simulation.sleep(Duration::from_secs(400)).await;
-        trial.until("it is compacted", async || meta.query(CompactedEnds(name.clone())).await == [200]).await;
-        set_policy("delete").await;
-
+        let (trial, time_ms) = compact_one_record(&simulation).await;
         let job = later("a", &at(time_ms));
         for (bandwidth, words) in
             [(4 << 20, "compaction has removed offset 100"), (300 << 10, "start_offsets = '0:200'")]
         {
-            let limp = Limp { bandwidth: Some(bandwidth), ..Limp::default() };
-            trial.cluster.machines().iter().for_each(|machine| machine.set_limp(limp));
+            limit_bandwidth(&trial, bandwidth);
             let refusal = trial.upgrade(&job).await.expect_err("it lacks a record");
             assert!(refusal.contains(words), "{refusal}");
         }

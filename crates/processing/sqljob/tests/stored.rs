@@ -18,6 +18,7 @@ use weir::Job;
 use weir::ask::Changes;
 use weir_engine::stored::Export;
 use weir_ledger::Scan;
+use weir_runtime::version::{ClusterVersion, Versions};
 use weir_simulator::{Simulation, simulate};
 use weir_sql::views::{DIRECTORY, read_directory};
 use weir_sqljob::{Order, SqlJob};
@@ -199,4 +200,30 @@ fn a_plan_of_an_earlier_release_lets_no_view_pass_for_unread() {
     let doubts = readers(&earlier);
     assert!(doubts.len() == 2 && doubts.iter().all(|it| it.contains("weir upgrade")), "{doubts:?}");
     assert_eq!(readers(&SqlJob::plan(text, Some(&earlier), 2).unwrap()), ["the view `total` reads it"]);
+}
+
+#[test]
+fn cluster_version_3_has_the_facts_that_its_release_reads() {
+    let text = "CREATE SOURCE s (n INT) WITH (topic = 's');
+        CREATE MATERIALIZED VIEW doubled AS SELECT 2 * n AS n FROM s;
+        CREATE MATERIALIZED VIEW total AS SELECT sum(n) FROM doubled";
+    for (newest, read_by) in [(ClusterVersion::THIRD, Some("the view `total`")), (ClusterVersion::FOURTH, None)] {
+        simulate(0, async move |simulation: Simulation| {
+            simulation.install(Versions { newest, ..Versions::SOURCE });
+            let trial = Trial::start(&simulation, settings(), text).await;
+            let views = read_directory(&trial.snapshot().await).await.unwrap().unwrap();
+            assert_eq!(views[0].read_by.as_deref(), read_by);
+            let parts = trial.look_up("the job's parts", "0").await.unwrap();
+            assert_eq!(parts.contains("Complete: "), newest == ClusterVersion::FOURTH, "{parts}");
+
+            // At either version, a checkpoint without a flaw lets the view give its rows.
+            trial.send("s", [("1".into(), Some(r#"{"n":1}"#.into()))]).await;
+            trial
+                .upgrade(&format!("{text}; CREATE MATERIALIZED VIEW most AS SELECT max(n) FROM doubled"))
+                .await
+                .unwrap();
+            assert_eq!(trial.view("most").await.unwrap(), ["2"]);
+            assert!(trial.look_up("the job's parts", "0").await.unwrap().contains("Lent: "));
+        });
+    }
 }

@@ -13,6 +13,7 @@ use weir_dialect::SqlError;
 use weir_engine::stored::{Lookup, look_up};
 use weir_kafka::{BatchReader, Consumer, Position, Producer, TopicPartition, partition_for_key};
 use weir_ledger::{Reader, Snapshot};
+use weir_runtime::version::ClusterVersion;
 use weir_simulator::Simulation;
 use weir_sql::views::read_view;
 use weir_sqljob::{Order, SqlJob};
@@ -141,11 +142,15 @@ impl Trial {
         let (statements, job) = plan(statements, &self.jobs.borrow());
         let (drops, (_, previous)) = ([dropped.to_owned()].into(), self.jobs.borrow().last().unwrap().clone());
         let mut job = job.dropping(Some(&previous), &drops).map_err(|error| error.to_string())?;
+        if self.cluster.tool().meta.version() >= ClusterVersion::FOURTH && self.order.get() != Some(Order::Arrival) {
+            job = job.renewing_watermarks(Some(&previous), self.jobs.borrow().len() as u64 + 1).unwrap();
+        }
         if self.order.get() != Some(Order::Arrival) {
             let is_settled = self.cluster.tool().meta.query(JobRelease).await.next.is_none();
             let parts = self.look_up("the job's parts", "0").await.filter(|_| is_settled);
             let follow = if self.keeps_reserves.get() { SqlJob::inheriting } else { SqlJob::succeeding };
-            job = SqlJob::load(&follow(job, &previous, parts.as_deref(), &drops).unwrap().store()).unwrap();
+            let next = follow(job, &previous, parts.as_deref(), &drops).map_err(|error| error.to_string())?;
+            job = SqlJob::load(&next.store()).unwrap();
         }
         Ok((statements, job))
     }

@@ -31,7 +31,7 @@ pub use self::entries::{Entries, Names};
 pub use self::failures::{Failure, Failures};
 pub use self::operators::{Receiver, Role, Sender};
 pub use self::plan::{
-    Dedup, Node, Plan, Provenance, Relation, RelationKind, Sink, Source, SourceColumn, Start, Watermark,
+    Dedup, Node, Plan, Provenance, Relation, RelationKind, Replacement, Sink, Source, SourceColumn, Start, Watermark,
 };
 pub use self::position::Position;
 pub use self::rows::Rows;

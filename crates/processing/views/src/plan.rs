@@ -54,13 +54,28 @@ pub struct Provenance {
     pub to_prove: BTreeMap<String, String>,
     /// Those that the upgrade takes back from the reserve.
     pub returning: BTreeSet<String>,
-    /// The sources that the upgrade puts in the place of one with the same topic and the same start.
-    #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
-    pub replacing: BTreeSet<String>,
+    /// The sources whose place the upgrade gives to others.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub replacements: Vec<Replacement>,
     /// Whether no earlier release, and no job in Rust, has had a hand in the cluster's job. All parts are whole then.
     pub is_unbroken: bool,
     /// Whether the first parts of the job are those that the cluster began with.
     pub began_in_sql: bool,
+}
+
+/// A source of the previous job, and another of its topic that a view, a sink or the whole job now reads in its place.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct Replacement {
+    /// That of the old source's node.
+    pub id: u128,
+    /// What the previous job calls it. There is at least one.
+    pub names: Vec<String>,
+    /// What it declares.
+    pub source: Source,
+    /// The id of the other's node.
+    pub by: u128,
+    /// Whether the previous job lacks that.
+    pub is_added: bool,
 }
 
 /// One operator in its place.
@@ -79,6 +94,13 @@ pub struct Node {
     /// When its keys or rows are due. They are a part of its id, so a node has always freed the same state, or none.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub(crate) deadlines: Vec<Deadline>,
+}
+
+impl Node {
+    /// Whether its state depends on `now()`.
+    pub fn reads_now(&self) -> bool {
+        self.deadlines.iter().any(Deadline::reads_now)
+    }
 }
 
 /// A source or a view.
@@ -275,7 +297,7 @@ impl Plan {
 
     /// Whether a view compares a value with `now()`.
     pub fn reads_now(&self) -> bool {
-        self.nodes.iter().flat_map(|node| &node.deadlines).any(Deadline::reads_now)
+        self.nodes.iter().any(Node::reads_now)
     }
 
     /// Whether its epochs depend on any [`Clock`](crate::Clock).

@@ -166,6 +166,19 @@ fn each_job_is_a_schema_with_epochs_of_its_own() {
 }
 
 #[test]
+fn an_added_job_goes_from_allowing_repeats_to_dropping_them() {
+    let mut site = Site::start("--machines 1");
+    site.run(
+        r#"view 's (n INT)' events 'total AS SELECT count(*) FROM s' > job.sql; add j job.sql
+        for copy in 1 2; do echo '{"n":1}' | kcat -b "$KAFKA" -P -t events; done"#,
+    );
+    site.answers("SELECT count FROM j.total", "2");
+    site.run(r#"sed -i "s/repeats = 'allow'/dedup_by = 'n', dedup_for = '1 day'/" job.sql"#);
+    site.run("weir upgrade --dir data --name j --job job.sql");
+    site.answers("SELECT count FROM j.total", "1");
+}
+
+#[test]
 fn an_added_job_is_changed_backed_up_and_restored() {
     let mut site = shop();
     let before = site.recoveries();

@@ -77,7 +77,8 @@ pub(crate) struct Dataflow {
 }
 
 /// See [`Pipeline::common`](crate::Pipeline::common).
-pub(crate) type UpgradeCheck = Box<dyn Fn(crate::Replays) -> LocalBoxFuture<'static, anyhow::Result<BTreeSet<String>>>>;
+pub(crate) type UpgradeCheck =
+    Box<dyn Fn(crate::Replays, crate::Offsets) -> LocalBoxFuture<'static, anyhow::Result<BTreeSet<String>>>>;
 
 /// What the coordinator needs to know of a job.
 #[derive(Default)]

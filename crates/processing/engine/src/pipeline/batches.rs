@@ -206,19 +206,19 @@ impl Pipeline {
 
     /// The [`Common`] value called `name`.
     ///
-    /// Before this program may take over the job, `check` is given the latest checkpoint's value, and its
-    /// [`Replays`]. It refuses the upgrade, or names the topics that it will read again.
+    /// Before this program may take over the job, `check` is given the latest checkpoint's value, its
+    /// [`Replays`], and how far each source has ever been read. It refuses the upgrade, or names the topics that it will read again.
     pub fn common<T: Data + Clone + Default>(
         &self,
         name: &str,
-        check: impl AsyncFn(T, Replays) -> Result<BTreeSet<String>> + 'static,
+        check: impl AsyncFn(T, Replays, Offsets) -> Result<BTreeSet<String>> + 'static,
     ) -> Common<T> {
         let (values, check) = (Rc::new(Values::broadcast(self.context(), name)), Rc::new(check));
         self.add_state(name, values.clone());
         let common = Common(values.clone());
-        let check: UpgradeCheck = Box::new(move |sources| {
+        let check: UpgradeCheck = Box::new(move |sources, offsets| {
             let (check, value) = (check.clone(), common.get());
-            Box::pin(async move { check(value, sources).await })
+            Box::pin(async move { check(value, sources, offsets).await })
         });
         self.dataflow().upgrade_checks.insert(name.to_owned(), check);
         Common(values)

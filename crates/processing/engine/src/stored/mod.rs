@@ -75,8 +75,11 @@ pub async fn check_fit(environment: &Environment, job: &Job, drops: &BTreeSet<St
     let (fit, mut manifest, restored) = fit.await?;
     let outline = &program.dataflow.outline;
     let mut added_topics = BTreeSet::new();
+    let former = manifest.former_sources.iter().map(|(name, it)| (name.clone(), it.offsets.clone()));
+    let offsets = crate::Offsets::from_iter(former.chain(manifest.offsets.clone()));
     for check in restored.upgrade_checks.values() {
-        added_topics.extend(check(manifest.replays(&outline.sources)).await.context("nothing was changed")?);
+        let checked = check(manifest.replays(&outline.sources), offsets.clone()).await;
+        added_topics.extend(checked.context("nothing was changed")?);
     }
     for name in outline.sources.keys().filter(|name| manifest.offsets.contains_key(*name)) {
         ensure!(

@@ -4,15 +4,15 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::rc::Rc;
 
 use anyhow::{Result, bail, ensure};
-use weir::{Environment, Partitions, Source};
-use weir_catalog::job::RunningTime;
+use weir::Environment;
 use weir_catalog::log::Survey;
 use weir_engine::{Offsets, Replays, Waiver};
 use weir_runtime::version::ClusterVersion;
-use weir_views::{Plan, Role, Rules, Start};
+use weir_views::{Plan, Rules};
 
+use super::Part;
 use super::duties::{Duties, Known};
-use super::{NO_PARTIAL_PAST, Part};
+use super::verdicts::Past;
 use crate::order::Order;
 use crate::order_trial;
 
@@ -26,6 +26,7 @@ pub(super) struct Admission {
     pub once_keyed: BTreeSet<String>,
     /// Those that the checkpoint has, by topic.
     pub starts: BTreeMap<String, Offsets>,
+    pub past: Past,
     pub order: Order,
     pub version: ClusterVersion,
     pub rules: Rules,
@@ -33,7 +34,7 @@ pub(super) struct Admission {
 
 impl Admission {
     /// Refuses the upgrade, or gives the topics that it will read again.
-    pub async fn check(&self, known: Known, read: Replays) -> Result<BTreeSet<String>> {
+    pub async fn check(&self, known: Known, read: Replays, offsets: Offsets) -> Result<BTreeSet<String>> {
         if self.order == Order::Arrival {
             for topic in self.parts.iter().filter_map(Part::topic) {
                 ensure!(
@@ -46,16 +47,16 @@ impl Admission {
         }
         self.check_provenance(&known).await?;
         self.check_way_back(&known, &read).await?;
-        let duties = Duties::new(&self.parts, known, &read.keys().cloned().collect(), self.version)?;
+        let duties = Duties::new(&self.parts, known.clone(), &read.keys().cloned().collect(), self.version)?;
         self.check_tables(&duties).await?;
+        self.check_now(&duties).await?;
         let replayed = self.check_history(&duties, &read);
         let changed = duties.parts.iter().enumerate().filter(|(_, duty)| duty.is_new && duty.replays);
-        for (source, _) in changed.clone() {
-            self.check_ids(source).await?;
-        }
         let orders = futures::future::try_join_all(changed.map(|(source, _)| self.check_order(source)));
-        let (replayed, orders) = futures::future::join(replayed, orders).await;
-        replayed.and_then(|replayed| orders.map(|_| replayed))
+        let verdicts = self.check_verdicts(&duties, &known, &offsets);
+        let (replayed, orders, verdicts) = futures::future::join3(replayed, orders, verdicts).await;
+        // No waiver brings records back, so that refusal comes first.
+        replayed.and_then(|replayed| orders.and(verdicts).map(|()| replayed))
     }
 
     /// A job in Rust does not hand on what sinks have written.
@@ -72,32 +73,6 @@ impl Admission {
             );
         }
         Ok(())
-    }
-
-    /// A changed source reads all of its past at once. Where ids are timed by reading, it then counts each only once.
-    async fn check_ids(&self, place: usize) -> Result<()> {
-        let Role::Source(source @ weir_views::Source { topic: name, dedup: Some(dedup), .. }) =
-            self.plan.nodes[place].role()
-        else {
-            return Ok(());
-        };
-        // With a start of its own, it is a new source with a backlog, and has counted nothing before.
-        let replaces = self.plan.provenance.as_ref().is_some_and(|it| it.replacing.contains(&self.parts[place].name));
-        if source.start.is_some() && !replaces {
-            return Ok(());
-        }
-        // Ids expire by the running time, and ten minutes late, which leaves the upgrade that long to take over.
-        let topic = self.locate(name);
-        if !topic.is_timed_by_reading() || self.environment.meta.query(RunningTime).await <= dedup.horizon {
-            return Ok(());
-        }
-        let start = Some(Start::Offsets(topic.ends(&BTreeMap::new()).await?));
-        bail!(
-            "the changed source would read the topic '{name}' again, and on Apache Kafka it would then count each id only \
-             once. So totals would fall if an id was used again after `dedup_for`. Leave the source as it was. For views \
-             of the records from now on, add `{}`. {NO_PARTIAL_PAST}",
-            self.statement(place, &weir_views::Source { start, ..source.clone() })
-        )
     }
 
     async fn check_order(&self, source: usize) -> Result<()> {

@@ -19,7 +19,7 @@ use super::{Kind, NO_PARTIAL_PAST, topics_feeding};
 use crate::starts::{self, ByPartition};
 
 /// For how long the check looks for compacted records before a `start_at`. An upgrade waits a minute for all of it.
-const SEARCH_TIMEOUT: Duration = Duration::from_secs(20);
+pub(super) const SEARCH_TIMEOUT: Duration = Duration::from_secs(20);
 
 /// With a partition, and an offset in it.
 enum Loss {
@@ -69,7 +69,7 @@ impl Admission {
         let ends = if earliest.is_empty() { ByPartition::new() } else { topic.ends(&earliest).await? };
         let found = match earliest.is_empty() {
             true => None,
-            false => starts::look_up(&self.environment.host, &topic, source, &mut starts).await?,
+            false => starts::look_up(&self.environment, &topic, source, &mut starts).await?,
         };
         if let (Some(Start::Offsets(listed)), true) = (&source.start, duties.parts[place].is_new) {
             for (partition, offset) in listed {
@@ -193,10 +193,14 @@ impl Admission {
             let topics =
                 topics_feeding(&self.parts, place).into_iter().filter(|_| round > 1 || !provenance.began_in_sql);
             for topic in topics.filter(|topic| intact.insert(*topic)) {
-                ensure!(
-                    self.locate(topic).is_intact().await?,
+                let why = match self.environment.host.timeout(SEARCH_TIMEOUT, self.locate(topic).is_intact()).await {
+                    Ok(Ok(true)) => continue,
+                    Ok(searched) => searched.map(|_| "The log no longer has them all")?,
+                    Err(_) => "It has too many to check that none is gone",
+                };
+                bail!(
                     "\"{view}\" or a sink of it would use state that an upgrade under an earlier release of Weir has \
-                     built, and that may lack records of the topic '{topic}'. The log no longer has them all. Leave the \
+                     built, and that may lack records of the topic '{topic}'. {why}. Leave the \
                      view and its sinks as they were.{} {NO_PARTIAL_PAST}",
                     self.holder_of(place).map_or(String::new(), |it| format!(
                         " To give \"{}\" new readers or sinks, whatever it may lack, add `{}`.",

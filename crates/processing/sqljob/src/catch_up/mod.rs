@@ -16,6 +16,7 @@
 mod admission;
 mod duties;
 mod history;
+mod verdicts;
 
 use std::cell::{Cell, OnceCell};
 use std::collections::{BTreeMap, BTreeSet};
@@ -31,6 +32,7 @@ use weir_views::{Changes, Node, Provenance, Role};
 use self::admission::Admission;
 pub(crate) use self::duties::Duty;
 use self::duties::{Duties, Fact, Known};
+use self::verdicts::Past;
 use crate::job::{Output, release_in};
 use crate::order::Order;
 use crate::provenance::{began_in_sql, keeps_input};
@@ -58,6 +60,8 @@ pub(crate) struct Part {
     /// It is a sink of this part, which has no answer while a row fails here.
     pub view: Option<usize>,
     pub is_former: bool,
+    /// Only the new job of a [staged](crate::staging) upgrade has it.
+    pub is_staged: bool,
     /// It may be the reason to go back, so the former parts stay until it has an answer.
     is_on_trial: bool,
     /// It is an output, and can take its rows from the state of any of these.
@@ -104,6 +108,8 @@ pub(crate) struct CatchUp {
     version: ClusterVersion,
     /// Whether its upgrade is [staged](crate::staging).
     pub is_staged: bool,
+    /// Some of what its upgrade gives up.
+    pub drops: BTreeSet<String>,
     duties: OnceCell<Duties>,
     /// For each source, whether at the latest barrier this worker had yet to read some of the topic's past.
     pub is_replaying: Vec<Cell<bool>>,
@@ -113,7 +119,11 @@ pub(crate) struct CatchUp {
 
 /// The name of the part that `node` is.
 pub(crate) fn name_of(node: &Node) -> String {
-    format!("node {:032x}", node.id)
+    name_of_id(node.id)
+}
+
+pub(crate) fn name_of_id(id: u128) -> String {
+    format!("node {id:032x}")
 }
 
 /// The parts that have all of their past, given what a checkpoint knows as JSON.
@@ -130,7 +140,7 @@ impl CatchUp {
         once_keyed: &BTreeSet<String>,
         order: Order,
     ) -> Rc<CatchUp> {
-        let Parts { plan, own_nodes, outputs, changed, oldest_release, .. } = parts;
+        let Parts { plan, own_nodes, outputs, changed, oldest_release, serving } = parts;
         let is_staged = outputs.iter().any(|it| it.is_staged);
         // Only workers of cluster version 2 can.
         let can_copy = order != Order::Arrival;
@@ -175,6 +185,7 @@ impl CatchUp {
             may_lack_compacted: matches!(node.role(), Role::Source(it) if Waiver::Compacted(&it.topic).is_in(partial_topics)),
             view: None,
             is_former: place >= *own_nodes,
+            is_staged: serving.as_ref().is_some_and(|it| it.nodes.iter().all(|old| old.id != node.id)),
             is_on_trial: plan.relations.iter().any(|it| it.node == place && changed.contains(&it.name)),
             twins: Vec::new(),
             lenders: lenders(place),
@@ -222,6 +233,7 @@ impl CatchUp {
                 .filter(|_| output.topic.is_some() && !output.is_former)
                 .map(|it| plan.nodes.len() + it),
             is_former: output.is_former,
+            is_staged: output.is_staged,
             is_on_trial: !output.is_former && (changed.contains(&output.view.name) || is_recent(output)),
             twins: if can_copy { twins(output) } else { Vec::new() },
             lenders: Vec::new(),
@@ -244,11 +256,13 @@ impl CatchUp {
             drops: partial_topics.clone(),
             once_keyed: once_keyed.clone(),
             starts: parts.iter().filter_map(Part::topic).map(|it| (it.clone(), pipeline.starts_of(it))).collect(),
+            past: Past::of(pipeline, plan, partial_topics),
             order,
             version,
             rules: crate::progress::rules_now(pipeline, order),
         };
-        let known = pipeline.common("the job's parts", async move |known, read| admission.check(known, read).await);
+        let known = pipeline
+            .common("the job's parts", async move |known, read, offsets| admission.check(known, read, offsets).await);
         let resumed = parts.iter().filter_map(Part::topic).filter(|it| pipeline.is_resumed(it)).cloned().collect();
         let is_replaying = vec![Cell::new(false); parts.len()];
         let (is_over, needs_reserve) = (Cell::new(false), Cell::new(true));
@@ -260,6 +274,7 @@ impl CatchUp {
             is_fourth,
             version,
             is_staged,
+            drops: partial_topics.clone(),
             duties: OnceCell::new(),
             is_replaying,
             is_over,
@@ -323,6 +338,16 @@ impl CatchUp {
         let takes_history = self.duty(part).is_behind || planted("kept-part-takes-history");
         let batches = if self.is_retired(part) { Vec::new() } else { batches };
         batches.into_iter().filter(move |batch| takes_history || !batch.is_history).map(|batch| batch.changes)
+    }
+
+    /// Whether at the latest barrier this worker had yet to read some of any topic's past.
+    pub fn has_past_to_read(&self) -> bool {
+        self.is_replaying.iter().any(Cell::get)
+    }
+
+    /// Whether the [rejects](crate::rejects) of the source `part` wait until its views are shown.
+    pub fn holds_rejects_back(&self, part: usize) -> bool {
+        self.parts[part].is_former || self.parts[part].is_staged && self.is_fourth
     }
 
     /// Whether an epoch of this generation has ended with no history left to read.

@@ -1,6 +1,9 @@
 //! Watermarks, windows that are freed, interval joins and `now()`, through crashes, rescales and upgrades.
 
+mod idleness;
 mod oracle;
+mod upgrades;
+mod wrong_clocks;
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -248,6 +251,42 @@ fn windows(source: &str) -> String {
     format!("SELECT window_start, count(*) AS c, 6 / sum(n) AS share FROM TUMBLE({source}, t, '10 s') GROUP BY 1")
 }
 
+/// A source of the topic `events` with a watermark, and `more` columns.
+fn timed_source(name: &str, more: &str) -> String {
+    format!(
+        "CREATE SOURCE {name} (n INT, {more} t TIMESTAMPTZ, WATERMARK FOR t AS t) WITH (topic = 'events', timestamps = 'seconds');"
+    )
+}
+
+/// Gives the sources of `statements` one more `option`.
+fn with(statements: &str, option: &str) -> String {
+    statements.replace("timestamps = 'seconds'", &format!("timestamps = 'seconds', {option}"))
+}
+
+fn closed_windows(name: &str, source: &str) -> String {
+    format!(
+        "CREATE MATERIALIZED VIEW {name} AS SELECT sum(n) AS s, window_end FROM TUMBLE({source}, t, '10 s') GROUP BY 2
+         EMIT ON WINDOW CLOSE;"
+    )
+}
+
+/// The sum of each window in the newest epoch, sorted as text.
+async fn sums(trial: &Trial, name: &str) -> Vec<String> {
+    let rows = crate::trial::view(&trial.snapshot().await, name).await.unwrap();
+    rows.iter().map(|row| row.split('|').next().unwrap().to_owned()).collect()
+}
+
+/// Sends pairs of `n` and `t`.
+async fn send_to(trial: &Trial, partition: i32, records: &[(i64, i64)]) {
+    trial
+        .send("events", records.iter().map(|(n, t)| (key_in(partition), Some(format!(r#"{{"n":{n},"t":{t}}}"#)))))
+        .await;
+}
+
+async fn pass(trial: &Trial, seconds: u64) {
+    trial.cluster.simulation().sleep(Duration::from_secs(seconds)).await;
+}
+
 async fn send(trial: &Trial, n: i64, times: std::ops::Range<u64>) {
     trial.send("events", times.map(|t| (t.to_string(), Some(format!(r#"{{"n":{n},"t":{t}}}"#))))).await;
     trial.settle().await;
@@ -290,61 +329,6 @@ fn closed_windows_outlast_a_change_of_idle_after_and_any_other_that_would_alter_
         let twin = job(1, 4, "").split(';').next().unwrap().replace("SOURCE events", "SOURCE twin");
         let refusal = weir_sqljob::SqlJob::plan(&format!("{}; {twin}", job(1, 3, "")), None, 1).err().unwrap();
         assert!(refusal.to_string().contains("differs only in the length"), "{refusal}");
-    });
-}
-
-/// A source of the topic `events` with a watermark, and `more` columns.
-fn timed_source(name: &str, more: &str) -> String {
-    format!(
-        "CREATE SOURCE {name} (n INT, {more} t TIMESTAMPTZ, WATERMARK FOR t AS t) WITH (topic = 'events', timestamps = 'seconds');"
-    )
-}
-
-fn closed_windows(name: &str, source: &str) -> String {
-    format!(
-        "CREATE MATERIALIZED VIEW {name} AS SELECT sum(n) AS s, window_end FROM TUMBLE({source}, t, '10 s') GROUP BY 2
-         EMIT ON WINDOW CLOSE;"
-    )
-}
-
-#[test]
-fn no_name_lets_another_source_judge_a_closed_windows_records_again() {
-    check_seeds(0..1, async |simulation| {
-        let (old, sink) = (timed_source("events", ""), "CREATE SINK out FROM closed WITH (topic = 'out');");
-        let trial =
-            Trial::start(&simulation, settings(), &format!("{old} {} {sink}", closed_windows("closed", "events")))
-                .await;
-        let send = async |partition, value: &str| trial.send("events", [(key_in(partition), Some(value.into()))]).await;
-        for partition in 0..3 {
-            send(partition, r#"{"n":1,"t":5}"#).await;
-            send(partition, r#"{"n":0,"t":25,"more":"no number"}"#).await;
-        }
-        // A source that rejects the record before this one does not find it late.
-        send(0, r#"{"n":1000,"t":6}"#).await;
-        for partition in 0..3 {
-            send(partition, r#"{"n":0,"t":26}"#).await;
-        }
-        let sums = async |view| Vec::from_iter(trial.view(view).await.unwrap().iter().map(|it| it[..4].to_owned()));
-        let before = sums("closed").await;
-        assert!(before[0].starts_with("3|"), "{before:?}");
-
-        let new = |name| timed_source(name, "more INT,");
-        for changed in [
-            format!("{} {} {sink}", new("renamed"), closed_windows("closed", "renamed")),
-            format!("{} {} {sink}", new("events"), closed_windows("closed", "events")),
-            format!("{old} {} {} {sink}", new("second"), closed_windows("closed", "second")),
-            format!("{} {}", new("renamed"), closed_windows("other", "renamed")),
-            format!("{old} {} {} {}", new("second"), closed_windows("w", "second"), sink.replace("closed", "w")),
-        ] {
-            let Err(refusal) = trial.upgrade(&changed).await else {
-                panic!("{changed} was accepted, and {before:?} became {:?}", sums("closed").await);
-            };
-            assert!(refusal.contains("--drop 'lateness of events'"), "{refusal}");
-        }
-        let renamed = format!("{} {} {sink}", timed_source("renamed", ""), closed_windows("closed", "renamed"));
-        trial.upgrade(&renamed).await.unwrap();
-        trial.upgrade(&format!("{renamed} {} {}", new("second"), closed_windows("other", "second"))).await.unwrap();
-        assert_eq!((sums("closed").await, sums("other").await), (before, vec!["1003".into()]));
     });
 }
 

@@ -18,7 +18,7 @@ const TABLES: &str = "SET timezone = 'UTC';
 /// Both sources have a delay of 5 s.
 const VIEWS: &str = "
     CREATE TEMP TABLE clocks AS SELECT epoch, source, 'epoch'::timestamptz + (micros || ' us')::interval AS w FROM watermarks;
-    CREATE TEMP TABLE records AS SELECT *, least(t, at + '1 s') AS capped FROM (
+    CREATE TEMP TABLE records AS SELECT *, least(t, greatest(at - (t - at), at - interval '10 s')) AS capped FROM (
         SELECT topic, p, o, at, (value->>'id')::int AS id, (value->>'k')::int AS k, (value->>'n')::int AS n,
             'epoch'::timestamptz + (value->>'t' || ' ms')::interval AS t,
             (SELECT min(epoch) FROM covered c WHERE (c.topic, c.p) = (sent.topic, sent.p) AND next > o) AS epoch
@@ -60,7 +60,7 @@ pub async fn judge(trial: &Trial, server: &Server, query_of: impl Fn(usize, &str
         for ((topic, partition), next) in covered(&snapshot).await {
             _ = write!(script, "INSERT INTO covered VALUES ({epoch}, '{topic}', {partition}, {next});");
         }
-        for row in table(&snapshot, "watermarks", 2).await {
+        for row in watermarks(&snapshot).await {
             _ = write!(script, "INSERT INTO watermarks VALUES ({epoch}, '{});", row.replace('|', "', "));
         }
         let views = read_directory(&snapshot).await.unwrap().unwrap();
@@ -72,7 +72,7 @@ pub async fn judge(trial: &Trial, server: &Server, query_of: impl Fn(usize, &str
             }
         }
         let late = format!("SET weir.epoch = {epoch}; SELECT topic, p, o FROM prefix WHERE is_late");
-        questions.push((late, table(&snapshot, "rejects", 3).await));
+        questions.push((late, table(&snapshot, "rejects", vec![0, 1, 2]).await));
     }
     questions.splice(0..0, [(script + VIEWS, Vec::new()), (STRAY_WATERMARKS.into(), Vec::new())]);
     let answers = std::thread::scope(|scope| scope.spawn(|| ask(server.port, &questions)).join().unwrap());
@@ -82,9 +82,17 @@ pub async fn judge(trial: &Trial, server: &Server, query_of: impl Fn(usize, &str
     questions.iter().map(|(_, rows)| rows.len()).sum()
 }
 
-/// So many columns of each row, sorted.
-pub async fn table(snapshot: &Snapshot, name: &str, columns: usize) -> Vec<String> {
-    let rows = snapshot.rows(&Scan { projection: Some((0..columns).collect()), ..Scan::of(name) }).await.unwrap();
+/// Each name, and its time in microseconds.
+pub async fn watermarks(snapshot: &Snapshot) -> Vec<String> {
+    match read_directory(snapshot).await.unwrap().unwrap().into_iter().find(|it| it.name == "watermarks") {
+        Some(view) => table(snapshot, &view.table, vec![0, 3]).await,
+        None => table(snapshot, "watermarks", vec![0, 1]).await,
+    }
+}
+
+/// Some columns of each row, sorted.
+pub async fn table(snapshot: &Snapshot, name: &str, columns: Vec<usize>) -> Vec<String> {
+    let rows = snapshot.rows(&Scan { projection: Some(columns), ..Scan::of(name) }).await.unwrap();
     let text = |value: &Value| match value {
         Value::String(text) => String::from_utf8(text.clone()).unwrap(),
         Value::Integer(number) => number.to_string(),
