@@ -33,7 +33,7 @@ A backfill does not judge lateness again. The state that remembers dropped repea
 A changed source does judge again, and no longer knows which partitions were idle. A test by a user changed only `idle_after`, and closed windows took in records that had been rejected.
 So that length is no part of the source's id, and any other change needs a `--drop`. I first let some pass, [wrongly](bugs/three-doubts-about-upgrades.md#a-renamed-source-judged-late-records-again). The same test stopped a `HOP` with one record of 9999-12-31. A watermark's time must now lie in the years 1000 to 8999.
 
-`now()` is the median of the workers' clocks, and never goes back. The log's time stands still when nothing is appended, and the cluster's running time falls behind with each stop. One worker's clock would let one wrong clock empty a view for good.
+`now()` is the median of the workers' clocks, and never goes back. The log's time stands still when nothing is appended, and the cluster's running time falls behind with each stop. One worker's clock would let one wrong clock empty a view for good. A job may have one worker, so it has [since](bugs/one-clock-decided-what-cannot-be-taken-back.md) become the voters' time.
 
 ## What is freed
 

@@ -68,4 +68,4 @@ That belief was wrong in three ways. A new partition makes records late as an id
 The fix for compaction exempted a source with `compacted = 'allow'`, on the guess that such a source takes whatever is left. That holds only if it has read nothing yet. One that had read 100 rows, and whose job then stood still while their tombstones were compacted away, kept those rows for ever and was "on time".
 It now loses its excuse in every partition of which it has read a part, so the job stops and names `weir skip-lost`. The price is that a source without a primary key stops too, although it could have gone on.
 
-The same test found that `rejects` keeps the late records of a source that is removed and later added again, while the new views may count them. That is open. To refuse it needs a stored list of removed sources, like that of former sinks.
+The same test found that `rejects` keeps the late records of a source that is removed and later added again, while the new views may count them. That has been [fixed since](an-upgrade-judged-old-records-again.md), and the check of replaced sources above has given way to that fix.
