@@ -181,15 +181,39 @@ fn start_postgres() -> Arc<Server> {
 fn every_epoch_is_what_postgresql_answers_through_crashes_rescales_and_upgrades() {
     let server = start_postgres();
     let reached = check_seeds(0..8, async move |simulation| storm(simulation, server.clone()).await).reached;
-    assert!(reached["record-is-below-the-floor"] > 0 && reached["staged-upgrade-switches"] > 0);
+    assert!(reached["staged-upgrade-switches"] > 0);
     assert!(reached["table-gives-its-rows"] > 0 && reached["freed-rows-are-computed-again"] > 0);
+}
+
+/// The storm meets a record below the watermark only by chance. Here each partition wakes with one, and with one at it.
+async fn wake_each_partition(simulation: Simulation, server: Arc<Server>) {
+    let choices = [0; VIEWS.len()];
+    let trial = Trial::start(&simulation, settings(), &statements(&choices)).await;
+    let click = |partition, t: i64| (key_in(partition), Some(format!(r#"{{"id":1,"k":1,"n":1,"t":{t}}}"#)));
+    for woken in 0..3 {
+        let t = simulation.host().wall_clock_ms() + 15_000;
+        pass(&trial, 16).await;
+        trial.send("clicks", [click((woken + 1) % 3, t)]).await;
+        pass(&trial, 5).await;
+        trial.send("clicks", [click(woken, t - 5001), click(woken, t - 5000)]).await;
+        trial.rescale(2 + woken as usize);
+    }
+    oracle::judge(&trial, &server, |_, name| postgresqls(&choices, name)).await;
+    assert_eq!(crate::rejects::listed(&trial).await, 3);
+}
+
+#[test]
+fn a_partition_that_wakes_takes_no_record_below_the_watermark() {
+    let server = start_postgres();
+    let story = async move |simulation| wake_each_partition(simulation, server.clone()).await;
+    assert!(check_seeds(0..2, story.clone()).reached["record-is-below-the-floor"] > 0);
+    PlantedBug::new("woken-partition-has-no-floor", "is wrong").assert_caught(0..1, story);
 }
 
 #[test]
 fn planted_bugs_are_caught() {
     let server = start_postgres();
     for bug in [
-        "woken-partition-has-no-floor",
         "partitions-time-is-forgotten",
         "history-keeps-its-late-records",
         "state-is-freed-during-a-backfill",
