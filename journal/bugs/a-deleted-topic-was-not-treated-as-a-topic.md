@@ -18,9 +18,10 @@
 
 | for that request, by reasoning | verdict |
 | --- | --- |
-| A retriable error, such as `UNSTABLE_OFFSET_COMMIT` | Clients then wait with all their other partitions too, for up to a day, and old versions do not know the code |
+| Always a retriable error | Clients then wait with all their other partitions too, for up to a day |
 | The offset in the topic that was deleted last | The manual's own steps delete a newer namesake and bring the older topic back. The consumer would then be beyond all of its records |
-| **The lowest offset in any deleted topic of the name** | It skips nothing whichever comes back, nor in a new topic, which begins above it. If a later one comes back, the consumer reads records again |
+| The lowest offset in any deleted topic of the name | This was the first fix, and an independent test broke it. If the later topic comes back and has lost its first record, that offset is out of range, and the consumer goes to the end |
+| **The offset if one deleted topic has had the name, and a retriable error if several have** | No one number is right for several. It is `UNSTABLE_OFFSET_COMMIT`, or `COORDINATOR_LOAD_IN_PROGRESS` in versions that lack that |
 
 **Two more of the kind,** found by looking for it:
 

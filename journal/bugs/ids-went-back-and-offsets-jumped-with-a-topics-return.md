@@ -16,10 +16,10 @@
 | fact | its home | it replaces |
 | --- | --- | --- |
 | The offsets that a partition has passed over | `Catalog::jumps`, and `Gaps::jumps` for those who ask the voters | Four pieces of arithmetic, of which one knew of a topic's return |
-| The leader epoch of a batch | One constant above all earlier values, from cluster version 4 (`log/src/api/epochs.rs`) | The partition's id, which a return or a restore lowers. librdkafka compares positions by epoch first |
+| The leader epoch of a batch | `Layout::ranks`: the partition's id until a return or a restore at cluster version 4, and then one constant above all ids | The id alone, which a return or a restore lowers. librdkafka compares positions by epoch first |
 | Which epochs have read this very topic | `Epochs::read_before`, one range for each of its lives, from version 4 | A search for a hole among the lower ids, and one range that stretched over the namesake's time |
 
-The constant waits for version 4 because the way back to the release before would lower it, and so cause this very bug in every topic.
+**The first fix gave every batch that constant at the raise to version 4.** An independent test then restored a backup from before the raise, which is the only way back from one. The epoch fell in every topic, and a running consumer stopped committing: the fix had caused its own bug. Now the raise changes no epoch. It can still fall if a cluster goes back behind the raise after a return or a restore at version 4.
 
 **A first idea that was too coarse** was to refuse every epoch before a topic's return. That is safe, but it would also refuse epochs that have read the topic itself, after a plain deletion by mistake. It remains the rule for a topic that came back at version 3, once any topic has been deleted for good or is in the trash.
 

@@ -16,6 +16,15 @@
 
 It is done only after something that can have lost an answer: a new connection, an error, a change of the layout, or an answer that took over a second. To do it for every request would make a producer of equal records go round all partitions for each one. For the same reason it is done only in topics that refuse repeats.
 
+**Measured.** kafkajs 2.2.4 made 160 calls of one to three records, one at a time, through a proxy that reset the connection in place of 6% of the answers. One run of each build, on a loaded computer:
+
+| | resets | calls that failed | records counted | distinct records |
+| --- | --- | --- | --- | --- |
+| `2c403a07` | 16 | 105 | 110 | 101 |
+| now | 10 | 0 | 319 | 319 |
+
+With four calls at a time, neither build finished within 150 s. In a second run of 70 s, 67 calls had failed before, and 11 now, with pauses of over 10 s. The cause was not looked for.
+
 **Cost.** Each batch of kafkajs for such a topic is expanded once more. After each of those events, a request with a record without a key reads one batch from each partition. An equal record then takes up to one try for each partition.
 
 **What is left.** The record is still stored twice in other topics, if the first try is stored only after the retry was compared, if a prompt answer is held up in the network beyond the client's timeout, or if calls that run at once bring a retry to one partition three times in a row. The second cannot be seen by any broker. So the manual still asks for a key.

@@ -135,7 +135,7 @@ impl Catalog {
         for slot in self.jobs.slots_mut().skip(1) {
             slot.added.kept_at_losses.insert(Epoch(number), slot.decided_epoch());
         }
-        self.log.jump_to(first_offset(Epoch(number)));
+        self.log.jump_to(first_offset(Epoch(number)), self.plan.version);
         self.extents.inherit_objects(number / EPOCHS_PER_OBJECT, ownership, self.plan.version);
         self.readers.next_version();
         // A broker that has kept running would go on telling of the old ends.

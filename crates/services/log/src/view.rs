@@ -15,6 +15,8 @@ pub(crate) struct View {
     /// This broker's id, once it is in the layout.
     own_id: Option<BrokerId>,
     leaders: Vec<Option<BrokerId>>,
+    /// See [`Layout::ranks`].
+    ranks: Vec<u32>,
     /// Whether this broker has led each partition at some time.
     has_led: Vec<bool>,
     /// For each partition, the version of the latest layout in which this broker saw that it did not lead.
@@ -52,6 +54,7 @@ impl View {
             lasting_names: BTreeMap::new(),
             own_id: None,
             leaders: Vec::new(),
+            ranks: Vec::new(),
             has_led: Vec::new(),
             unled_in: Vec::new(),
             bounds: Vec::new(),
@@ -63,7 +66,7 @@ impl View {
     pub fn update(&mut self, layout: Layout, bounds: Vec<Bounds>) {
         if layout.version > self.layout.version {
             self.own_id = layout.broker_of(self.session).map(|broker| broker.id);
-            self.leaders = layout.leaders();
+            (self.leaders, self.ranks) = (layout.leaders(), layout.ranks());
             self.bounds.resize(self.leaders.len(), Bounds::default());
             self.has_led.resize(self.leaders.len(), false);
             self.unled_in.resize(self.leaders.len(), 0);
@@ -95,6 +98,10 @@ impl View {
     /// The catalog's answers may name a partition that is newer than the view. That is empty, and has no leader.
     pub fn bounds(&self, partition: PartitionId) -> Bounds {
         self.bounds.get(partition.0 as usize).copied().unwrap_or_default()
+    }
+
+    pub fn rank(&self, partition: PartitionId) -> u32 {
+        self.ranks[partition.0 as usize]
     }
 
     pub fn leader(&self, partition: PartitionId) -> Option<BrokerId> {

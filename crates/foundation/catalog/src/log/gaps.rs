@@ -1,5 +1,7 @@
 //! Passing over the offsets that a former [incarnation](crate::incarnations) may have given out.
 
+use weir_runtime::version::ClusterVersion;
+
 use super::{Log, PartitionId};
 
 impl Log {
@@ -9,8 +11,12 @@ impl Log {
     }
 
     /// Gives `offset`, which is beyond every end, to the next record of each partition, even of those that are yet to be made.
-    pub(crate) fn jump_to(&mut self, offset: i64) {
+    pub(crate) fn jump_to(&mut self, offset: i64, version: ClusterVersion) {
         self.first_offset = offset;
+        if version >= ClusterVersion::FOURTH {
+            self.layout.has_lost_ids = true;
+            self.layout_changed();
+        }
         // Their partitions may have gone to other members in the time that is lost.
         self.groups.rosters = Default::default();
         self.partitions.iter_mut().for_each(|partition| partition.bounds.end = offset);

@@ -48,6 +48,9 @@ pub struct Layout {
     /// See [`Layout::advertised`].
     #[serde(default)]
     pub advertised: BTreeMap<BrokerId, super::Advertised>,
+    /// Whether a loss has been accepted since cluster version 4. Clients may then know higher ids than a name has now.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub has_lost_ids: bool,
     /// Whether the log is being written again, to be rid of a [purged](super::PurgeTopic) topic.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub is_erasing: bool,

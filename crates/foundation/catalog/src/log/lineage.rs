@@ -3,7 +3,7 @@
 use serde::{Deserialize, Serialize};
 use siphasher::sip128::SipHasher13;
 
-use super::{Log, PartitionId, Topic};
+use super::{Layout, Log, PartitionId, Topic, topics::MOST_PARTITIONS};
 use crate::sessions::ClusterId;
 
 /// That of a name which is first used at cluster version 4 is the default, so that not even a restore changes it.
@@ -13,6 +13,9 @@ pub(super) struct Lineage {
     first: u32,
     timeline: u64,
     has_epochs: bool,
+    /// Whether the name has gone back to a topic with lower ids.
+    #[serde(default)]
+    pub has_gone_back: bool,
 }
 
 impl Topic {
@@ -35,8 +38,26 @@ impl Topic {
     }
 
     fn lineage(&self) -> Lineage {
-        let own = || Lineage { first: self.first().0, timeline: self.timeline, has_epochs: self.reuses_offsets() };
+        let own = || Lineage {
+            first: self.first().0,
+            timeline: self.timeline,
+            has_epochs: self.reuses_offsets(),
+            has_gone_back: false,
+        };
         self.lineage.unwrap_or_else(own)
+    }
+}
+
+impl Layout {
+    /// A number for each partition, by its id, that never falls from one topic of a name to the next.
+    ///
+    /// It is that id, as in earlier releases, to which a cluster can go back even by a restore. But once a name may have got
+    /// lower ids again, it is above all ids for good.
+    pub fn ranks(&self) -> Vec<u32> {
+        let mut ranks = Vec::from_iter(0..self.partition_ids());
+        let topics = self.topics.values().filter(|topic| self.has_lost_ids || topic.lineage().has_gone_back);
+        topics.flat_map(Topic::ids).for_each(|id| ranks[id.0 as usize] = MOST_PARTITIONS as u32);
+        ranks
     }
 }
 

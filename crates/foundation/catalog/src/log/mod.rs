@@ -98,8 +98,8 @@ pub use sequences::{
 pub use spread::SpreadLeaders;
 pub use topic_requests::{ChangeTopic, CheckTopicChanges, TopicChange};
 pub use topics::{
-    AddPartitions, ConfigureTopic, CreateTopic, DeleteRecords, DeleteTopic, MOST_PARTITIONS, MOST_TOPIC_PARTITIONS,
-    NAME_WAS_USED, PartitionSizes, ReadLogPolicy, TopicRefusal, check_topic_name,
+    AddPartitions, ConfigureTopic, CreateTopic, DeleteRecords, DeleteTopic, MOST_TOPIC_PARTITIONS, NAME_WAS_USED,
+    PartitionSizes, ReadLogPolicy, TopicRefusal, check_topic_name,
 };
 pub use trash::{DeletedTopic, ListTrash, PurgeTopic, TrashRefusal, TrashedOffsets, UndeleteTopic};
 pub use user::{Sharers, UserId};

@@ -10,7 +10,7 @@ use crate::jobs::JobId;
 use crate::{Catalog, Command, Context, Query};
 
 /// Those of deleted topics count too, since no id is given out twice.
-pub const MOST_PARTITIONS: usize = 100_000;
+pub(super) const MOST_PARTITIONS: usize = 100_000;
 /// One worker may have to name all of a topic's partitions in one request, and `weir verify` those of three topics. A
 /// broker reads no request that names over about 15,000.
 pub const MOST_TOPIC_PARTITIONS: u32 = 4096;

@@ -163,7 +163,7 @@ impl Command for UndeleteTopic {
             // What is known of the name's last topic says nothing of this one's producers.
             log.allow_repeats(&name);
             topic.epochs.end_life();
-            topic.lineage = Some(log.lineage_of(&name));
+            topic.lineage.insert(log.lineage_of(&name)).has_gone_back |= is_followed;
         }
         log.deleted_topics.remove(&name, &topic);
         log.history.take_back(extents, flushes, context.index);
@@ -247,8 +247,8 @@ impl Query for ListTrash {
 
 /// Asks for the offsets that a group will have again if deleted topics are brought back, by their names and partitions.
 ///
-/// A name that a topic has now is left out. Of several topics with one name, the lowest offset counts. A consumer that starts
-/// there skips nothing, whichever of them comes back, and neither does it in a new one.
+/// A name that a topic has now is left out. One that several deleted topics have had gets `None`, if the group has an offset in
+/// any of them: whichever offset a consumer were told, it could skip records of the one that comes back.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct TrashedOffsets {
     /// The group's id.
@@ -258,22 +258,26 @@ pub struct TrashedOffsets {
 }
 
 impl Query for TrashedOffsets {
-    type Reply = Result<BTreeMap<String, BTreeMap<i32, Committed>>, GroupTooLarge>;
+    type Reply = Result<BTreeMap<String, Option<BTreeMap<i32, Committed>>>, GroupTooLarge>;
 
     fn answer(&self, Catalog { log, .. }: &Catalog) -> Self::Reply {
-        let mut lowest = BTreeMap::<&String, BTreeMap<i32, &Committed>>::new();
-        for Trashed { name, topic, offsets, .. } in log.trash.topics.values() {
-            let saved = log.groups.saved_for(&self.group, offsets).filter(|_| !log.layout.topics.contains_key(name));
-            for (number, committed) in saved.filter_map(|(id, committed)| Some((topic.number_of(id)?, committed))) {
-                let known = lowest.entry(name).or_default().entry(number).or_insert(committed);
-                *known = std::cmp::min_by_key(*known, committed, |it| it.offset);
-            }
+        let mut by_name = BTreeMap::<&String, Vec<&Trashed>>::new();
+        for trashed in log.trash.topics.values().filter(|it| !log.layout.topics.contains_key(&it.name)) {
+            by_name.entry(&trashed.name).or_default().push(trashed);
         }
-        let bytes = lowest.values().flat_map(BTreeMap::values).map(|committed| committed.bytes()).sum();
+        by_name.retain(|_, all| all.iter().any(|it| log.groups.saved_for(&self.group, &it.offsets).next().is_some()));
+        let saved = by_name
+            .values()
+            .filter(|all| all.len() == 1)
+            .flat_map(|all| log.groups.saved_for(&self.group, &all[0].offsets));
+        let bytes = saved.map(|(_, committed)| committed.bytes()).sum();
         if bytes > self.most_bytes {
             return Err(GroupTooLarge { bytes });
         }
-        let own = |offsets: BTreeMap<i32, &Committed>| offsets.into_iter().map(|(at, it)| (at, it.clone())).collect();
-        Ok(lowest.into_iter().map(|(name, offsets)| (name.clone(), own(offsets))).collect())
+        let own = |Trashed { topic, offsets, .. }: &Trashed| {
+            let saved = log.groups.saved_for(&self.group, offsets);
+            saved.filter_map(|(id, committed)| Some((topic.number_of(id)?, committed.clone()))).collect()
+        };
+        Ok(by_name.into_iter().map(|(name, all)| (name.clone(), (all.len() == 1).then(|| own(all[0])))).collect())
     }
 }

@@ -6,11 +6,11 @@ use kafka_protocol::messages::offset_for_leader_epoch_request::OffsetForLeaderPa
 use kafka_protocol::messages::offset_for_leader_epoch_response::{EpochEndOffset, OffsetForLeaderTopicResult};
 use kafka_protocol::messages::{OffsetForLeaderEpochRequest, OffsetForLeaderEpochResponse};
 use weir_catalog::incarnations::ListGaps;
-use weir_catalog::log::{MOST_PARTITIONS, PartitionId, Topic};
+use weir_catalog::log::{PartitionId, Topic};
 use weir_kafka::ErrorCode;
 use weir_runtime::{TimedOut, version::ClusterVersion};
 
-use crate::{broker::Broker, door::Guest};
+use crate::{broker::Broker, door::Guest, view::View};
 
 /// Above any of Apache Kafka's, which may come with offsets that are copied from there.
 const FIRST: i32 = 1 << 30;
@@ -18,18 +18,14 @@ const FIRST: i32 = 1 << 30;
 const JUMP_PER_EPOCH: u64 = 4096;
 
 /// That of a partition's batches. librdkafka silently stops committing if it goes back.
-///
-/// Earlier releases add the partition's id. A name gets lower ids again from a restore, or when an older topic is brought
-/// back, so all have one above those as soon as the cluster cannot go back to such a release.
-pub(super) fn of_batches(partition: PartitionId, version: ClusterVersion) -> i32 {
-    FIRST + if version >= ClusterVersion::FOURTH { MOST_PARTITIONS as i32 } else { partition.0 as i32 }
+pub(super) fn of_batches(view: &View, partition: PartitionId) -> i32 {
+    FIRST + view.rank(partition) as i32
 }
 
 /// Gives the epochs in metadata, which only [some topics](Topic::has_epochs) have. They are those of Weir 0.3.0 for as long as
 /// the cluster can go back to that.
 #[derive(Clone, Copy)]
 pub(super) struct Announcer {
-    version: ClusterVersion,
     /// How far they are ahead of the batches'.
     lead: i32,
 }
@@ -48,14 +44,11 @@ impl Announcer {
         }
         let ask = || async { broker.meta.query(ListGaps).await.epochs.last().map_or(0, |gap| gap.next.0) };
         let jump = *broker.patiently(broker.latest_jump.get_or_init(ask)).await?;
-        Ok(Some(Announcer {
-            version: broker.meta.version(),
-            lead: (jump / JUMP_PER_EPOCH).try_into().unwrap_or(i32::MAX),
-        }))
+        Ok(Some(Announcer { lead: (jump / JUMP_PER_EPOCH).try_into().unwrap_or(i32::MAX) }))
     }
 
-    pub fn epoch(self, topic: &Topic, partition: PartitionId) -> Option<i32> {
-        topic.has_epochs().then(|| of_batches(partition, self.version).saturating_add(self.lead))
+    pub fn epoch(self, view: &View, topic: &Topic, partition: PartitionId) -> Option<i32> {
+        topic.has_epochs().then(|| of_batches(view, partition).saturating_add(self.lead))
     }
 }
 
@@ -79,7 +72,7 @@ pub(super) async fn ends(
         match view.find(topic, number) {
             _ if !rights.concern(topic) => end.with_error_code(ErrorCode::TopicAuthorizationFailed.code()),
             Ok(partition) if is_former(partition) => {
-                end.with_leader_epoch(of_batches(partition, broker.meta.version())).with_end_offset(0)
+                end.with_leader_epoch(of_batches(&view, partition)).with_end_offset(0)
             }
             Ok(_) => end.with_leader_epoch(epoch).with_end_offset(i64::MAX),
             Err(code) => end.with_error_code(code.code()),

@@ -373,5 +373,5 @@ fn answer(
         .with_last_stable_offset(bounds.end)
         .with_log_start_offset(bounds.earliest())
         .with_unknown_tagged_fields(origin_tag.into_iter().collect())
-        .with_records(Some(Batch::join_for_consumer(&batches, epochs::of_batches(partition, broker.meta.version())))))
+        .with_records(Some(Batch::join_for_consumer(&batches, epochs::of_batches(&broker.view.borrow(), partition)))))
 }

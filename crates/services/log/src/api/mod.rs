@@ -137,7 +137,7 @@ async fn respond(broker: &Rc<Broker>, key: ApiKey, line: Line, asked: Asked<'_>)
             asked.serve(async |it| Ok(offsets::find_coordinator(broker, guest, it, version))).await
         }
         ApiKey::OffsetCommit => asked.serve(async |it| offsets::commit(broker, guest, line, it).await).await,
-        ApiKey::OffsetFetch => asked.serve(async |it| offsets::fetch(broker, guest, line, it).await).await,
+        ApiKey::OffsetFetch => asked.serve(async |it| offsets::fetch(broker, guest, line, it, version).await).await,
         ApiKey::DeleteGroups => asked.serve(async |it| offsets::delete_groups(broker, guest, line, it).await).await,
         ApiKey::OffsetDelete => asked.serve(async |it| offsets::delete(broker, guest, line, it).await).await,
         ApiKey::JoinGroup => asked.serve(async |it| groups::join(broker, guest, line, &client_id, it).await).await,

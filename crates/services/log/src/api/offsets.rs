@@ -230,15 +230,16 @@ pub(super) async fn fetch(
     guest: &Guest,
     line: Line,
     request: OffsetFetchRequest,
+    version: i16,
 ) -> Result<OffsetFetchResponse> {
     // Offsets are known by their partitions' ids. A view of any other moment might pass them off as never committed.
     let ((committed, _held), trashed) = loop {
-        let (group, version) = (request.group_id.as_str(), broker.view.borrow().layout.version);
+        let (group, layout_version) = (request.group_id.as_str(), broker.view.borrow().layout.version);
         let ask = |most_bytes| CommittedOffsets { group: group.to_owned(), most_bytes };
         let committed = ask_offsets(broker, guest, group, ask, |all| all.values().map(Committed::bytes).sum()).await?;
         let trashed = trashed_offsets(broker, guest, &request).await?;
         broker.refresh_layout().await?;
-        if broker.view.borrow().layout.version == version {
+        if broker.view.borrow().layout.version == layout_version {
             break (committed, trashed);
         }
     };
@@ -247,7 +248,7 @@ pub(super) async fn fetch(
     let view = broker.view.borrow();
     let find = |topic: &str, number| match view.find(topic, number) {
         Ok(partition) => committed.get(&partition),
-        Err(_) => trashed.as_ref()?.0.get(topic)?.get(&number),
+        Err(_) => trashed.as_ref()?.0.get(topic)?.as_ref()?.get(&number),
     };
     // Repeats would let a small request ask for a huge response.
     let mut asked = BTreeMap::<TopicName, BTreeSet<i32>>::new();
@@ -264,7 +265,13 @@ pub(super) async fn fetch(
     let topics = asked.into_iter().map(|(name, numbers)| {
         let answers = numbers.into_iter().map(|number| {
             let (offset, note) = find(&name, number).map_or((-1, ""), |found| (found.offset, &found.note));
-            let code = if unheld.contains(name.as_str()) { ErrorCode::PolicyViolation.code() } else { 0 };
+            let code = match trashed.as_ref().and_then(|(trashed, _)| trashed.get(name.as_str())) {
+                _ if unheld.contains(name.as_str()) => ErrorCode::PolicyViolation.code(),
+                // Consumers ask again after these, until one of those topics is back, or a new one has the name.
+                Some(None) if version >= 7 => ErrorCode::UnstableOffsetCommit.code(),
+                Some(None) => ErrorCode::CoordinatorLoadInProgress.code(),
+                _ => 0,
+            };
             let answer = OffsetFetchResponsePartition::default().with_partition_index(number).with_error_code(code);
             answer.with_committed_offset(offset).with_metadata(Some(text(note)))
         });
@@ -273,7 +280,7 @@ pub(super) async fn fetch(
     Ok(OffsetFetchResponse::default().with_topics(topics.collect()))
 }
 
-type OffsetsByName = BTreeMap<String, BTreeMap<i32, Committed>>;
+type OffsetsByName = BTreeMap<String, Option<BTreeMap<i32, Committed>>>;
 
 /// Those of the deleted topics that `request` names. A consumer that is told of none goes by `auto.offset.reset` once its
 /// topic is brought back, which by default skips all that it has not read.
@@ -287,7 +294,7 @@ async fn trashed_offsets<'a>(
         return Ok(None);
     }
     let ask = |most_bytes| TrashedOffsets { group: group.to_string(), most_bytes };
-    let bytes_of = |all: &OffsetsByName| all.values().flat_map(BTreeMap::values).map(Committed::bytes).sum();
+    let bytes_of = |all: &OffsetsByName| all.values().flatten().flat_map(BTreeMap::values).map(Committed::bytes).sum();
     ask_offsets(broker, guest, group, ask, bytes_of).await.map(Some)
 }
 

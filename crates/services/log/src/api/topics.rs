@@ -127,7 +127,7 @@ fn describe_topic(
             .with_partition_index(number)
             .with_error_code(if leader.is_some() { 0 } else { ErrorCode::LeaderNotAvailable.code() })
             .with_leader_id(leader.unwrap_or(BrokerId(-1)))
-            .with_leader_epoch(announcer.and_then(|it| it.epoch(topic, partition)).unwrap_or(-1))
+            .with_leader_epoch(announcer.and_then(|it| it.epoch(view, topic, partition)).unwrap_or(-1))
             .with_replica_nodes(Vec::from_iter(leader))
             .with_isr_nodes(Vec::from_iter(leader));
         Some(described)

@@ -99,7 +99,7 @@ fn a_fetch_is_limited_by_what_it_expands_to() {
                     let mut bytes = fetched.responses[0].partitions[0].records.take().unwrap();
                     let batches = Vec::from_iter(std::iter::from_fn(|| Batch::split_from(&mut bytes).unwrap()));
                     assert!(
-                        batches.iter().all(|batch| batch.leader_epoch() == Some((1 << 30) + 100_000)),
+                        batches.iter().all(|batch| batch.leader_epoch() == Some(1 << 30)),
                         "a footprint passes for an epoch"
                     );
                     offset = batches.last().unwrap().next_offset();

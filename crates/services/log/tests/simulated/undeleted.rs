@@ -35,9 +35,12 @@ fn a_consumer_that_starts_while_its_topic_is_deleted_is_told_an_offset_that_skip
         fill(&world, &["new"; 3]).await;
         assert_eq!((committed(&world).await, set(8).await), (None, None));
         delete(&world).await;
-        assert_eq!(committed(&world).await, Some(4));
-        bring_back_the_first(&world).await;
-        assert_eq!(committed(&world).await, Some(4));
+        // Either offset could make it skip records, so it is kept waiting until one of the two is back.
+        let (told, ()) = futures::join!(committed(&world), async {
+            simulation.sleep(seconds(3)).await;
+            world.cluster.meta.execute(UndeleteTopic(PartitionId(1))).await.unwrap();
+        });
+        assert_eq!(told, Some(8));
     });
 }
 

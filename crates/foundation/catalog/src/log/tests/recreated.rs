@@ -211,3 +211,25 @@ fn a_name_keeps_the_id_and_the_epochs_that_it_had_at_the_raise_to_version_4() {
         check(&log);
     }
 }
+
+/// A restore of an earlier backup takes the raise back, so that alone must change no rank.
+#[test]
+fn a_rank_stays_as_earlier_releases_have_it_until_its_name_may_have_gone_back() {
+    let ranks =
+        |log: &Fixture| ["topic", "other"].map(|it| log.catalog.log.layout.ranks()[log.topic(it).first().0 as usize]);
+    let mut log = Fixture::at(ClusterVersion::FOURTH, 1);
+    log.create("other", 1);
+    assert_eq!(ranks(&log), [0, 1]);
+    log.delete("topic");
+    log.create("topic", 1);
+    assert_eq!(ranks(&log), [2, 1]);
+    log.delete("topic");
+    log.apply(UndeleteTopic(PartitionId(0))).unwrap();
+    assert_eq!(ranks(&log), [100_000, 1]);
+    log.delete("topic");
+    log.create("topic", 1);
+    assert_eq!(ranks(&log), [100_000, 1]);
+    let (runs, folders) = (VoterRuns(vec![1]), Folders::default());
+    log.change(Change::Reincarnate(Reincarnation { succession: Succession::AfterLoss, runs, folders }));
+    assert_eq!(ranks(&log), [100_000; 2]);
+}
