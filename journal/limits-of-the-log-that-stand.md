@@ -18,3 +18,8 @@ Two leads lose nothing:
 
 - After over 16 deletions of one name and a return, `end_of_nameless` can count forgotten topics as nameless. New topics then begin above 0, which every reader allows for.
 - A topic in the trash keeps the extents that were not yet recoded, for a day at most, and is given up when the disks run short.
+
+Two races were found by reading, and were closed without being reproduced, so no test shows them:
+
+- A broker that serves all partitions to a zone could learn during a fetch that it no longer led one, from a survey older than that fetch, and give a stale end. It now asks for the bounds again (`log/src/api/fetch.rs`).
+- The last member's leaving could undo a newcomer's note that the group has members. The newcomer's first heartbeat now makes that note again (`log/src/api/groups.rs`).

@@ -114,7 +114,9 @@ async fn fetch_as_stored(
 ) -> Result<FetchResponse> {
     let allowance = &guest.allowance;
     let mut max_wait = Duration::from_millis(request.max_wait_ms.clamp(0, LONGEST_WAIT_MS) as u64);
-    if reach == Reach::All && resolve(broker, Reach::Led, &request).iter().any(Result::is_err) {
+    let asks_for_others = || reach == Reach::All && resolve(broker, Reach::Led, &request).iter().any(Result::is_err);
+    let has_polled = asks_for_others();
+    if has_polled {
         poll_for_records(broker, allowance, &request, std::mem::take(&mut max_wait)).await?;
     }
     let waiting = broker.host.timeout(max_wait, wait_for_records(broker, allowance, reach, &request));
@@ -134,7 +136,9 @@ async fn fetch_as_stored(
 
     allowance.take_turn().await;
     let mut cursors = resolve(broker, reach, &request);
-    if cursors.iter().any(Result::is_err) && !planted("log-trusts-stale-view") {
+    // A partition may have moved away just now. The survey that said so may be older than the question.
+    let is_in_doubt = cursors.iter().any(Result::is_err) || !has_polled && asks_for_others();
+    if is_in_doubt && !planted("log-trusts-stale-view") {
         // A consumer acts on "out of range" by jumping, so that must not come from a view that lags.
         broker.refresh(&named_in(&request)).await?;
         allowance.take_turn().await;
