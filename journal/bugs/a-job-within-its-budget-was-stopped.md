@@ -31,6 +31,11 @@ We thought of stopping a growing job with its hold left on, so that it could los
 
 All of this is from cluster version 4, since voters of version 3 must agree on each tick.
 
+## What an independent test of this fix found
+
+- A job that had committed all of its input did not resume. We had taken its hold for its position, but that follows the commits by up to 5 s, so records that it had read passed for lost when they expired. The catalog now keeps the offsets of an added job's newest epoch, and goes by those. A job without tables has only its hold.
+- A resumed job was promised its topics whole until its first checkpoint, and so was charged for all that a slower job held. It now holds, and pays, from where its hold was. Changing only the charge would have let a job that never commits again keep the whole log for nothing.
+
 **Cost.** A job runs 4 s longer beyond its budget. Once room is short, it can take an eighth of what is left, and what it writes in one more tick of 2 s. A tick looks at up to 65,536 of the log's extents for each job whose hold is behind an expired mark, and at none for the others.
 
 **What is left.** Output and topics with their own retention count by their size before recoding, which can be up to three times what they take. A topic that an added job has asked to keep for ever counts against no budget.

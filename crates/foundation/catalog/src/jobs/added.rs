@@ -43,6 +43,9 @@ pub(crate) struct Added {
     /// It [lacks a stand-in](PlannedJob::lacks_stand_in).
     #[serde(default, skip_serializing_if = "Spell::is_over")]
     pub exposed: Spell,
+    /// The offsets of its newest visible epoch, from cluster version 4 on.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub committed: Vec<crate::ledger::Offset>,
     /// From cluster version 4 on, and only after a loss.
     #[serde(default, skip_serializing_if = "is_undated")]
     pub dates: Dates,

@@ -14,6 +14,7 @@ use serde::{Deserialize, Serialize};
 use weir_runtime::faults::reached;
 use weir_runtime::version::ClusterVersion;
 
+use super::added::Added;
 use super::spell::Spell;
 use super::{JobId, JobSlot, Phase};
 use crate::log::OUTPUT_SINK;
@@ -142,9 +143,9 @@ impl Catalog {
     }
 
     fn resume_if_there_is_room(&mut self, job_id: JobId, room: u64, context: &Context) {
-        let readings = &mut self.jobs[job_id].added.readings;
+        let Added { readings, committed, .. } = &mut self.jobs[job_id].added;
         let Some(awaited) = readings.awaited_room else { return };
-        if !self.log.has_kept_inputs_of(job_id) {
+        if !self.log.has_kept_inputs_of(job_id, committed) {
             *readings = Readings::default();
         } else if readings.has_room_again.lasts(room > awaited, context.running_ms, RESUME_MS) {
             reached("job-resumes-by-itself");

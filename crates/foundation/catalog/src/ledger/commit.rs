@@ -175,6 +175,8 @@ fn commit(
     while let Some(description) = catalog.jobs[job_id].ledger.take_ready_epoch() {
         if job_id == JobId::FIRST {
             catalog.note_topics_read(&description);
+        } else if catalog.plan.version >= weir_runtime::version::ClusterVersion::FOURTH {
+            catalog.jobs[job_id].added.committed.clone_from(&description.offsets);
         }
         let ledger = &mut catalog.jobs[job_id].ledger;
         ledger.show(description, context, &mut catalog.readers, &mut catalog.extents);

@@ -33,9 +33,9 @@ impl HeldOffsets {
 
 impl Catalog {
     pub(super) fn held_offsets(&self) -> HeldOffsets {
-        let unknown = self.log.promised_partitions().chain(self.partitions_unknown_to_a_hold());
+        let unknown = self.partitions_unknown_to_a_hold().into_iter();
         let bounds = |id: PartitionId| self.log.partitions.get(id.0 as usize).map(|it| it.bounds).unwrap_or_default();
-        let whole = unknown.map(|id| (id, bounds(id).earliest()));
+        let whole = unknown.map(|id| (id, bounds(id).earliest())).chain(self.log.promised_offsets());
         let mut by_partition = BTreeMap::new();
         let offsets = self.log.groups.holds().flat_map(|hold| self.log.groups.offsets_of(hold));
         let offsets = offsets

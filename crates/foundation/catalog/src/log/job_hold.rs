@@ -9,6 +9,7 @@ use super::index::Partition;
 use super::{Log, PartitionId, Topic};
 use crate::job::Generation;
 use crate::jobs::JobId;
+use crate::ledger::Offset;
 use crate::{Catalog, Context, JobCommand, JobQuery};
 
 /// The group whose offsets keep retention from passing what the first job may still read.
@@ -43,8 +44,12 @@ impl Log {
     pub(crate) fn promise_to_job(&mut self, job_id: JobId, topics: BTreeSet<String>) {
         match job_id {
             JobId::FIRST => self.promised_topics = topics,
-            // A job that was resumed may not have put its hold back yet.
-            _ => self.promised_to_added.entry(job_id).or_default().extend(topics),
+            // A job that was resumed may not have put its hold back yet. Its next program needs these from their start.
+            _ => {
+                let held = self.held_inputs.get_mut(&job_id).into_iter().flatten();
+                held.filter(|(name, _)| topics.contains(*name)).flat_map(|it| it.1).for_each(|it| it.needed = 0);
+                self.promised_to_added.entry(job_id).or_default().extend(topics);
+            }
         }
     }
 
@@ -77,10 +82,11 @@ impl Log {
         self.lifted.insert(job_id);
     }
 
-    /// Holds all that is left of an added job's topics, until the job has said how far it has got.
+    /// Holds what is left of all that an added job's hold had kept, until the job has said how far it has got.
     pub(crate) fn hold_inputs_anew(&mut self, job_id: JobId) {
         self.lifted.remove(&job_id);
-        self.promise_to_job(job_id, self.layout.rules.inputs_of(job_id).map(|(name, _)| name.clone()).collect());
+        let inputs = self.layout.rules.inputs_of(job_id).map(|(name, _)| name.clone());
+        self.promised_to_added.entry(job_id).or_default().extend(inputs);
     }
 
     pub(crate) fn forget_reader(&mut self, job_id: JobId, version: ClusterVersion) {
@@ -113,10 +119,22 @@ impl Log {
         self.jobs_fed_by(topic).any(|id| id != job_id)
     }
 
-    /// The partitions that a program which has yet to run needs whole.
-    pub(super) fn promised_partitions(&self) -> impl Iterator<Item = PartitionId> {
-        let promises = self.promised_to_added.values().chain([&self.promised_topics]);
-        promises.flat_map(|topics| self.partitions_of(topics))
+    /// The partitions that a program which has yet to run needs, each with the offset from which it does.
+    pub(super) fn promised_offsets(&self) -> impl Iterator<Item = (PartitionId, i64)> {
+        let promises =
+            self.promised_to_added.iter().map(|(&id, it)| (id, it)).chain([(JobId::FIRST, &self.promised_topics)]);
+        promises.flat_map(move |(job_id, topics)| {
+            topics.iter().flat_map(move |name| self.promised_offsets_of(job_id, name))
+        })
+    }
+
+    /// A topic is needed whole, unless the job is only being resumed.
+    fn promised_offsets_of(&self, job_id: JobId, name: &str) -> impl Iterator<Item = (PartitionId, i64)> {
+        let before = self.held_inputs.get(&job_id).and_then(|topics| topics.get(name));
+        self.layout.topics.get(name).into_iter().flat_map(Topic::ids).enumerate().map(move |(number, id)| {
+            let needed = before.and_then(|all| all.get(number)).map_or(0, |it| it.needed);
+            (id, self.partitions[id.0 as usize].bounds.earliest().max(needed))
+        })
     }
 
     /// About how many bytes the records take that the first job has yet to commit, counting one copy.
@@ -131,25 +149,30 @@ impl Log {
 
     /// For each partition of one of its topics, the offset from which an added job's hold keeps the records.
     pub(super) fn offsets_held_by(&self, job_id: JobId, name: &str) -> Vec<(PartitionId, i64)> {
-        let Some(topic) = self.layout.topics.get(name) else { return Vec::new() };
         let offsets = BTreeMap::from_iter(self.groups.offsets_of(&job_id.hold()));
         let is_promised = self.promised_to_added.get(&job_id).is_some_and(|topics| topics.contains(name));
-        let held = |id: PartitionId| {
+        let held = |(id, promised): (PartitionId, i64)| {
             let bounds = self.partitions[id.0 as usize].bounds;
             let offset = offsets.get(&id).copied().filter(|&offset| offset >= 0);
-            let whole = (is_promised || offset.is_none()).then(|| bounds.earliest());
+            let whole = if is_promised { Some(promised) } else { offset.is_none().then(|| bounds.earliest()) };
             (id, offset.into_iter().chain(whole).min().unwrap_or(0).max(bounds.origin))
         };
-        topic.ids().map(held).collect()
+        self.promised_offsets_of(job_id, name).map(held).collect()
     }
 
-    /// Whether the log still has every record that it held for an added job when that stopped.
-    pub(crate) fn has_kept_inputs_of(&self, job_id: JobId) -> bool {
+    /// Whether the log still has every record that it held for an added job when that stopped, from those on that it
+    /// has `committed`. A hold follows the commits by some seconds.
+    ///
+    /// A backfill may need earlier ones, so this only says whether resuming is worth a try. The job checks for itself.
+    pub(crate) fn has_kept_inputs_of(&self, job_id: JobId, committed: &[Offset]) -> bool {
+        let committed =
+            BTreeMap::from_iter(committed.iter().map(|it| ((&it.topic, it.partition as usize), it.next_offset)));
         self.held_inputs.get(&job_id).into_iter().flatten().all(|(name, before)| {
             let ids = self.layout.topics.get(name).into_iter().flat_map(Topic::ids);
             ids.enumerate().all(|(number, id)| {
                 let (before, now) = (before.get(number).copied().unwrap_or_default(), &self.partitions[id.0 as usize]);
-                now.bounds.start <= before.needed.max(before.start) && !before.lacks_compacted(now)
+                let needed = committed.get(&(name, number)).map_or(before.needed, |&it| it.max(before.needed));
+                now.bounds.start <= needed.max(before.start) && !Losses { needed, ..before }.lacks_compacted(now)
             })
         })
     }

@@ -206,3 +206,61 @@ fn a_job_stops_at_once_if_a_topic_that_it_keeps_from_compaction_is_over_its_budg
     site.pass_seconds(2);
     assert!(!site.runs(reader));
 }
+
+impl Site {
+    /// Has the job complete a checkpoint, and its hold say that it has read `out` up to `offset`.
+    fn hold_at(&mut self, id: JobId, offset: i64) {
+        establish(&mut self.fixture, id, &[]);
+        let origin = crate::log::Origin { is_administrator: true, is_certified: true, ..Default::default() };
+        let offsets = vec![(PartitionId(1), crate::log::Committed { offset, note: String::new() })];
+        let (session, generation) = (self.fixture.stores[0], self.fixture.catalog.jobs[id].job.generation);
+        self.fixture.execute(session, crate::log::CommitOffsets { origin, group: id.hold(), offsets }).unwrap();
+        execute(&mut self.fixture, session, id, crate::log::NarrowJobHold { generation, kept: ["out".into()].into() });
+    }
+
+    fn stop_by_growing(&mut self, id: JobId) {
+        let session = join(&mut self.fixture, id, "2");
+        self.leave_room(0);
+        for _ in 0..2 {
+            self.write_file(session, 5);
+            self.pass_seconds(2);
+        }
+        self.fixture.change(Change::End(session));
+        assert!(!self.runs(id));
+    }
+}
+
+#[test]
+fn a_job_resumes_by_itself_if_it_had_committed_the_records_that_expire_though_its_hold_had_yet_to_say_so() {
+    let mut site = Site::new();
+    let (writer, reader) = (site.add_writer(), site.add_reader());
+    site.write_output(writer, 1);
+    site.hold_at(reader, 0);
+    let offsets = vec![crate::ledger::Offset { topic: "out".into(), partition: 0, next_offset: 1 }];
+    let description = EpochDescription { epoch: Epoch(1), previous: Epoch(0), transactions: vec![], offsets };
+    execute(&mut site.fixture, writer.1, reader, Commit { description, transactions: Vec::new() }).unwrap();
+    site.stop_by_growing(reader);
+    site.pass_seconds(2 * RETENTION_MS / 1000);
+    site.leave_room(1000);
+    site.pass_seconds(20);
+    assert!(site.runs(reader));
+}
+
+#[test]
+fn a_resumed_job_neither_holds_nor_pays_for_the_records_that_it_had_read() {
+    let mut site = Site::new();
+    let (writer, reader) = (site.add_writer(), site.add_reader());
+    let slow = add(&mut site.fixture, "slow", reading("out", &[Hazard::Repeats])).unwrap();
+    site.write_output(writer, 50);
+    site.hold_at(reader, 1);
+    site.stop_by_growing(reader);
+    site.leave_room(1000);
+    site.pass_seconds(2 * RETENTION_MS / 1000);
+    assert!(site.runs(reader));
+    assert_eq!([site.mib_of(reader)[1], site.mib_of(slow)[1]], [0, 50]);
+
+    execute(&mut site.fixture, writer.1, slow, RemoveJob { abandons_output: true }).unwrap();
+    site.write_output(writer, 10);
+    site.pass_seconds(2 * RETENTION_MS / 1000);
+    assert_eq!((crate::log::Survey.answer(&site.fixture.catalog).1[1].start, site.mib_of(reader)[1]), (1, 10));
+}
