@@ -1,10 +1,15 @@
 //! TLS and SASL against a real broker.
 
+use std::time::Duration;
+
 use weir::connections::{Kafka, Mechanism, Sasl, TlsFiles};
+use weir::log::Topic;
 use weir_runtime::{Address, Host};
 use weir_servers::kafka::{Broker, JavaClient, PASSWORD};
+use weir_testing::conformance::source::on_real_host;
 
 use crate::sources::apache_kafka::read_all;
+use crate::sources::decode;
 
 pub fn logging_in(broker: &Broker) -> Kafka {
     let (user, password_file) = ("reader".to_owned(), broker.file("password"));
@@ -53,6 +58,25 @@ pub async fn check(host: &Host, broker: &Broker, java: &JavaClient) {
     let [certificate_file, key_file] = ["client.pem", "client.key"].map(|name| Some(broker.file(name)));
     succeed(mutual(TlsFiles { certificate_file, key_file, ..tls.clone() })).await;
     fail(mutual(tls.clone()), "TLS with Kafka failed").await;
+}
+
+#[test]
+fn the_right_to_read_is_enough_to_find_a_topic_intact() {
+    let broker = Broker::start();
+    let (java, mut kafka) = (broker.java_client(), logging_in(&broker));
+    kafka.sasl.as_mut().unwrap().user = "stranger".into();
+    java.run("create whole 1; send - whole 0 1 2; allow whole stranger");
+    on_real_host(async |host| {
+        let topic = Topic::outside(&host, &kafka, "whole", decode);
+        let story = async {
+            // The right takes a moment to reach the broker.
+            while topic.earliest().await.is_err() {
+                host.sleep(Duration::from_millis(100)).await;
+            }
+            assert!(topic.is_intact().await.unwrap());
+        };
+        host.timeout(Duration::from_secs(600), story).await.unwrap();
+    });
 }
 
 #[test]

@@ -128,13 +128,20 @@ impl<Decode: 'static> Topic<Decode> {
         first_gap(searches.buffer_unordered(PARTITIONS_AT_ONCE).try_collect().await)
     }
 
-    /// Whether it has every record that it ever had, however long that takes to find out. A topic that is set to be
-    /// compacted may lose one at any time, so it never has.
+    /// Whether it has every record that it ever had, however long that takes to find out. A topic that is known to be
+    /// set for compaction may lose one at any time, so it never has.
     #[doc(hidden)]
     pub async fn is_intact(&self) -> Result<bool> {
         let beginnings = self.earliest().await?;
+        // The search is the proof, so a user who may not see the topic's settings can do without them.
+        let is_compacted = async {
+            match self.client.is_compacted(&self.name).await {
+                Err(weir_kafka::Error::Refused { .. }) => Ok(false),
+                answer => answer,
+            }
+        };
         Ok(beginnings.values().all(|&offset| offset == 0)
-            && !self.ask(self.client.is_compacted(&self.name)).await?
+            && !self.ask(is_compacted).await?
             && self.find_gap_before(&self.ends(&beginnings).await?).await?.is_none())
     }
 

@@ -3,6 +3,8 @@ import java.util.concurrent.Future;
 import org.apache.kafka.clients.admin.*;
 import org.apache.kafka.clients.producer.*;
 import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.acl.*;
+import org.apache.kafka.common.resource.*;
 import org.apache.kafka.common.serialization.StringSerializer;
 
 /**
@@ -12,6 +14,7 @@ import org.apache.kafka.common.serialization.StringSerializer;
  * create TOPIC PARTITIONS [SETTING=VALUE ...]
  * grow TOPIC PARTITIONS
  * delete TOPIC
+ * allow TOPIC USER                             lets the user read it, and no more
  * cut TOPIC PARTITION OFFSET                   deletes the records before the offset
  * begin NAME, commit NAME, abort NAME          a transaction of the producer of that name
  * send NAME TOPIC PARTITION VALUE ...          each VALUE is its own key; the name "-" has no transactions
@@ -42,6 +45,11 @@ public class Client {
             case "delete" -> {
                 admin.deleteTopics(List.of(name)).all().get();
                 forgetTopics();
+            }
+            case "allow" -> {
+                var right = new AccessControlEntry("User:" + words.get(2), "*", AclOperation.READ, AclPermissionType.ALLOW);
+                var topic = new ResourcePattern(ResourceType.TOPIC, name, PatternType.LITERAL);
+                admin.createAcls(List.of(new AclBinding(topic, right))).all().get();
             }
             case "cut" -> {
                 var partition = new TopicPartition(name, Integer.parseInt(words.get(2)));
