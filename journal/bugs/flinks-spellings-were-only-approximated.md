@@ -12,7 +12,7 @@
 
 **Fix.**
 
-- Patterns have a Java syntax beside PostgreSQL's. Going through Java's rules found three more differences: `.` matches no line break, `$` matches before a last one, and `[[:digit:]]` and `&&` mean something else in a class. The last two are refused.
+- Patterns have a Java syntax beside PostgreSQL's. Going through Java's rules found three more differences: `.` matches no line break, `$` matches before a last one, and `[[:digit:]]` and `&&` mean something else in a class. The last two are refused. An independent test with `java.util.regex` then found two more, which are refused too: Java ends the repeat of a group that can be empty with an empty round, and it has no `\y`, `\m` or `\M`.
 - `java_zone` turns Java's id into a name that `timezone()` reads rightly. A constant is turned while planning. Java takes an id that it does not know for UTC, and Weir refuses it.
 - The binder notes each `TUMBLE(…)` among a grouping's keys, and leaves out the rows without a time.
 

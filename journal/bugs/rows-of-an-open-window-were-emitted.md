@@ -19,6 +19,6 @@ The gate also stood after the view's last projection, so `6 / sum(n)` failed the
 
 **Cost.** A new reader of such a view frees nothing by the record's own time, only by the window's. A gate before a projection keeps that projection's input for each open row. Running views keep their plans until their statements change.
 
-**What is left.** A view that renames its window's columns and also selects a `date_bin` of its own may be gated by either. A failure in `HAVING`, in an aggregate's argument or beside `TUMBLE_END(…)` still counts while the window is open.
+**What is left.** The first version broke a tie of depths by the columns' order, and an independent test got open windows from `window_start AS period, date_bin('1 minute', t, …)`. The longer bin now wins. So a view that renames its window's columns and also selects a longer or an outer `date_bin` waits for that one. A failure in `HAVING`, in an aggregate's argument or beside `TUMBLE_END(…)` still counts while the window is open.
 
 **Tests.** `no_row_of_an_open_window_is_emitted`, `a_reader_of_closed_windows_frees_no_group_that_an_open_window_may_add_to` and `a_value_that_fails_for_an_open_window_does_not_hide_the_closed_ones` in `views/tests/views/freeing.rs`.

@@ -89,7 +89,8 @@ impl Planner<'_> {
 
 /// Those `deadlines` of a view's columns that cannot pass while its window is open, since they follow from the window's start.
 ///
-/// The window is the one that a column is named after, or else the outermost. A view without one keeps all deadlines.
+/// The window is the one that a column is named after, or else the outermost, and the longest of those.
+/// A view without one keeps all deadlines.
 fn of_window(mut deadlines: Vec<Deadline>, names: &[String]) -> Vec<Deadline> {
     let bins = |it: &Deadline| {
         let terms = it.frontier.0.iter();
@@ -98,7 +99,9 @@ fn of_window(mut deadlines: Vec<Deadline>, names: &[String]) -> Vec<Deadline> {
         )
     };
     let is_named = |it: &Deadline| it.value.as_column().is_some_and(|column| WINDOW_BOUNDS.contains(&&*names[column]));
-    let window = deadlines.iter().max_by_key(|it| (is_named(it), bins(it).len())).map(bins).unwrap_or_default();
+    let length = |it: &Deadline| it.frontier.0.iter().flat_map(|term| term.1.bins()).map(|bin| bin.stride()).max();
+    let window =
+        deadlines.iter().max_by_key(|it| (is_named(it), bins(it).len(), length(it))).map(bins).unwrap_or_default();
     deadlines.retain(|it| bins(it).is_superset(&window));
     deadlines
 }

@@ -77,6 +77,7 @@ fn no_row_of_an_open_window_is_emitted() {
         ("date_trunc('second', t), window_end AS w", "TUMBLE(a, t, '1 minute')", [1, 4]),
         ("date_bin('1 s', t, '2000-01-01'), window_end", "TUMBLE(a, t, '1 minute')", [1, 4]),
         ("date_bin('1 day', window_start, '2000-01-01'), window_start", "TUMBLE(a, t, '1 minute')", [1, 4]),
+        ("window_end AS w, date_bin('1 s', t, '2000-01-01')", "TUMBLE(a, t, '1 minute')", [1, 4]),
         ("*", "HOP(a, t, '1 minute', '2 minutes')", [1, 5]),
         ("m, window_start AS w", "TUMBLE((SELECT window_start AS m FROM TUMBLE(a, t, '10 s')), m, '1 minute')", [1, 4]),
         ("t", "a", [3, 4]),

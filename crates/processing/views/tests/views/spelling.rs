@@ -108,6 +108,10 @@ fn patterns_mean_what_they_do_in_java() {
         ("([0-9]+)$", "1\n2", "2", true),
         ("([0-9]+)$", "1 2\r\n", "2", true),
         ("([0-9]+)$", "1\n2\n", "0A000", true),
+        ("([0-9]+,?)*", "1,2", "2", false),
+        ("([0-9]*,?)*", "1,2", "0A000", true),
+        ("(a|b{0,2})+", "ab", "0A000", true),
+        (r"\y(foo)", "a foo", "0A000", true),
         ("([[:digit:]])", "1", "0A000", true),
     ] {
         assert_eq!(value_of(&format!("regexp_extract(s, '{pattern}', 1)"), text), (group.into(), is_new), "{pattern}");

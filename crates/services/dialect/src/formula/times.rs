@@ -56,6 +56,12 @@ impl Formula {
         bins
     }
 
+    /// The length of its windows in microseconds, if it is one of the [bins](Formula::bins) of a formula that rises.
+    pub fn stride(&self) -> Option<i128> {
+        let Step::Constant(Some(length), _) = &self.steps[0] else { return None };
+        Interval::parse(length).ok().map(|it| it.span())
+    }
+
     /// Pairs of values of which the first is at least the second, wherever this condition is true.
     pub fn inequalities(&self) -> Vec<[Formula; 2]> {
         let (mut pending, mut pairs) = (vec![&self.steps[..]], Vec::new());

@@ -47,6 +47,8 @@ struct Translator<'a> {
     rest: &'a str,
     ignore_case: bool,
     syntax: Syntax,
+    /// Whether the sequence that has just ended can match the empty text.
+    may_be_empty: bool,
     output: Translation,
 }
 
@@ -55,7 +57,7 @@ pub(super) fn translate(pattern: &str, ignore_case: bool, syntax: Syntax) -> Res
     if ignore_case {
         refuse_foreign(rest, "ignoring case", has_case)?;
     }
-    let mut translator = Translator { rest, ignore_case, syntax, output: Translation::default() };
+    let mut translator = Translator { rest, ignore_case, syntax, may_be_empty: false, output: Translation::default() };
     translator.output.states = translator.sequence(0)?;
     if translator.rest.is_empty() { Ok(translator.output) } else { Err(invalid("parentheses are not balanced")) }
 }
@@ -72,29 +74,48 @@ impl Translator<'_> {
             (r"\m", r"(?-u:\b{start})"),
             (r"\M", r"(?-u:\b{end})"),
         ];
-        let mut states = 1_usize;
+        // Whether an earlier alternative, and the current one so far, can match the empty text.
+        let (mut states, mut had_empty, mut is_empty) = (1_usize, false, true);
         while !self.rest.is_empty() && !self.rest.starts_with(')') {
             let more = if self.take("|") {
                 self.output.has_choices = true;
                 self.output.pattern.push('|');
+                (had_empty, is_empty) = (had_empty || is_empty, true);
                 1
             } else if self.syntax == Syntax::JavaOnLine && (self.take("$") || self.take(r"\Z")) {
                 self.output.has_line_end = true;
                 self.output.pattern.push_str("(?mR:$)");
                 1
             } else if let Some((_, anchor)) = ANCHORS.iter().find(|(written, _)| self.take(written)) {
+                if self.syntax != Syntax::Postgres && anchor.contains("-u") {
+                    return Err(refused(r"\y, \m or \M, which Java lacks,"));
+                }
                 self.output.has_locale_classes |= anchor.contains("-u");
                 self.output.pattern.push_str(anchor);
                 1
             } else if self.take("(") {
-                self.group(depth + 1)?.saturating_mul(self.repeats(true)?)
+                let states = self.group(depth + 1)?;
+                // Java ends such a repeat with an empty round, and the `regex` crate does not.
+                if self.syntax != Syntax::Postgres && self.may_be_empty && self.rest.starts_with(['*', '+', '{']) {
+                    return Err(refused("a repeated group that can match the empty text"));
+                }
+                is_empty &= self.may_be_empty || self.is_optional();
+                states.saturating_mul(self.repeats(true)?)
             } else {
                 self.character()?;
+                is_empty &= self.is_optional();
                 self.repeats(false)?
             };
             states = states.saturating_add(more);
         }
+        self.may_be_empty = had_empty || is_empty;
         Ok(states)
+    }
+
+    /// Whether a quantifier follows that allows no copy of its operand.
+    fn is_optional(&self) -> bool {
+        let count = self.rest.strip_prefix('{').map(|rest| rest.trim_start_matches('0'));
+        self.rest.starts_with(['*', '?']) || count.is_some_and(|rest| rest.starts_with([',', '}']))
     }
 
     fn group(&mut self, depth: usize) -> Result<usize> {
