@@ -239,7 +239,13 @@ impl Catalog {
                 self.incarnations.outside.pass_time_to(context.running_ms);
                 self.announce(Event::Tick, &context);
             }
-            Change::BeginTimeline(runs) => self.begin_timeline(previous, runs),
+            Change::BeginTimeline(runs) => {
+                if self.is_cold_start(&runs) && self.plan.version >= ClusterVersion::FOURTH {
+                    let state = self.jobs.slots().flat_map(|slot| slot.job.references());
+                    self.extents.spare_for_original(state, context.running_ms);
+                }
+                self.begin_timeline(previous, runs);
+            }
             Change::Reincarnate(Reincarnation { succession, runs, folders }) => {
                 self.begin_timeline(previous, runs);
                 self.begin_incarnation(succession, folders, context);
@@ -258,10 +264,15 @@ impl Catalog {
         Outcome::Done
     }
 
+    /// Whether most voters have started again, as they have if the disks were put back or cloned.
+    fn is_cold_start(&self, runs: &VoterRuns) -> bool {
+        2 * runs.restarts_since(self.history.timelines.runs()) > runs.0.len()
+    }
+
     /// A history that was lost has counted on from the same numbers, and its files and processes may still be about. So
     /// the ids by which they would pass for this one's skip ahead, by a random step.
     fn begin_timeline(&mut self, previous: Position, runs: VoterRuns) {
-        if 2 * runs.restarts_since(self.history.timelines.runs()) > runs.0.len() {
+        if self.is_cold_start(&runs) {
             self.incarnations.outside.ask_again(self.history.running_ms, self.plan.version);
         }
         self.history.timelines.begin(previous, runs);

@@ -3,6 +3,9 @@
 //! An image of all disks cannot be told from its original until the bucket has an object that only one of them has named.
 //! Either may until then delete what the other needs. Lost state stops a job, but a lost ledger is gone for good.
 //!
+//! An image always begins with a start of most voters. So the objects of the jobs' state, and those that were being
+//! written, stay for a day after each such start too.
+//!
 //! A day has hundreds of thousands of such objects. They are no longer extents, and each costs one bit here.
 
 use std::collections::BTreeSet;
@@ -10,7 +13,7 @@ use std::collections::BTreeSet;
 use serde::{Deserialize, Serialize};
 use weir_runtime::faults::planted;
 
-use super::{ExtentId, Span};
+use super::{ExtentId, Extents, Span};
 use crate::paged::PagedMap;
 use crate::{Catalog, Query};
 
@@ -62,6 +65,13 @@ impl Grace {
         self.dead.insert(key, self.dead.get(&key).unwrap_or(&0) | bit);
     }
 
+    /// Keeps `object` for a day from now, as if it had just died.
+    fn keep_for_a_day(&mut self, object: ExtentId, running_ms: u64) {
+        let (word, bit) = word_and_bit(object);
+        self.hour = running_ms / HOUR_MS;
+        self.dead.insert((self.hour, word), self.dead.get(&(self.hour, word)).unwrap_or(&0) | bit);
+    }
+
     /// Whether a dead `object` has to stay in the bucket for now.
     pub fn protects(&self, object: ExtentId) -> bool {
         let (word, bit) = word_and_bit(object);
@@ -82,6 +92,17 @@ impl Grace {
 
     fn first_protected_hour(&self) -> u64 {
         self.hour.saturating_sub(GRACE_HOURS)
+    }
+}
+
+impl Extents {
+    /// These voters may run from an image, whose original still needs the objects of its `state`, and may have gone on
+    /// to use those that were being written.
+    pub(crate) fn spare_for_original(&mut self, state: impl Iterator<Item = ExtentId>, running_ms: u64) {
+        let written = self.holds.iter().map(|(_, extent)| *extent).chain(self.unchecked_uploads());
+        for object in Vec::from_iter(state.chain(written).filter(|extent| extent.is_object())) {
+            self.grace.keep_for_a_day(object, running_ms);
+        }
     }
 }
 
@@ -107,9 +128,13 @@ impl Query for ListLedgerObjects {
 
 #[cfg(test)]
 mod tests {
+    use weir_runtime::version::ClusterVersion;
+
     use super::*;
+    use crate::changes::Change;
     use crate::extents::{AllocateObject, DeadObjects, DeletableObjects, DropHold, NameObject};
     use crate::sessions::SessionId;
+    use crate::timelines::VoterRuns;
     use crate::{Command, Context, Event};
 
     #[test]
@@ -144,5 +169,21 @@ mod tests {
         }
         let grace = &catalog.extents.grace;
         assert!(grace.alive.is_empty() && grace.dead.is_empty());
+    }
+
+    #[test]
+    fn an_object_that_was_being_written_when_most_voters_started_is_deletable_a_day_later() {
+        let at = |running_ms| Context { session: SessionId::default(), index: 0, now_ms: 0, running_ms };
+        let mut catalog = Catalog::default();
+        catalog.plan.version = ClusterVersion::FOURTH;
+        let begun = AllocateObject(0).apply(&mut catalog, &at(0));
+        catalog.apply(1, 0, Change::BeginTimeline(VoterRuns(vec![1, 1, 1])));
+        let later = AllocateObject(0).apply(&mut catalog, &at(0));
+        catalog.apply(2, 0, Change::BeginTimeline(VoterRuns(vec![1, 1, 2])));
+        DropHold(vec![begun, later]).apply(&mut catalog, &at(0));
+        for (hours, deletable) in [(24, vec![later]), (25, vec![begun, later])] {
+            crate::extents::handle_event(&mut catalog, Event::Tick, &at(hours * HOUR_MS));
+            assert_eq!(DeletableObjects(vec![begun, later]).answer(&catalog), deletable);
+        }
     }
 }

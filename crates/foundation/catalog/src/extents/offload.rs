@@ -115,6 +115,11 @@ impl Extents {
         objects.iter().map(|(_, object)| *object).chain(uploads.values().map(|upload| upload.object))
     }
 
+    /// The objects that have yet to be read back.
+    pub(super) fn unchecked_uploads(&self) -> impl Iterator<Item = ExtentId> {
+        self.offloads.uploads.values().map(|upload| upload.object)
+    }
+
     pub(super) fn end_offloads_of(&mut self, session: SessionId) {
         self.offloads.paused_by.remove(&session);
         self.drop_uploads(|upload| upload.uploader == session);
