@@ -20,12 +20,21 @@ const MOST_PAUSE_MS: u64 = 1000;
 #[derive(Clone, Default)]
 pub struct Register(pub Vec<Place>);
 
+/// What a restore has seen of other incarnations before it asks the register.
+#[derive(Default)]
+pub(crate) struct Signs {
+    /// The highest number of which the job's bucket has shown a sign.
+    pub in_bucket: Option<u64>,
+    /// The entries that the backup's place had when it was opened. It may be out of reach by now.
+    pub listed: Vec<Entry>,
+}
+
 impl Register {
     /// Gives the number for an incarnation that goes on from `catalog`.
     ///
     /// It `supersedes` final backups if it jumps, and the original's clients may follow it.
     pub async fn reserve(&self, host: &Host, catalog: &Catalog, supersedes: bool) -> Reservation {
-        self.reserve_as((host.random(), 0), host, catalog, None, supersedes, false).await
+        self.reserve_as((host.random(), 0), host, catalog, &Signs::default(), supersedes, false).await
     }
 
     pub(crate) async fn reserve_as(
@@ -33,12 +42,12 @@ impl Register {
         author: (u64, u64),
         host: &Host,
         catalog: &Catalog,
-        in_bucket: Option<u64>,
+        signs: &Signs,
         supersedes: bool,
         is_drill: bool,
     ) -> Reservation {
         self.record_without_rival(host, async || {
-            let (reservation, others) = self.propose(author, host, catalog, in_bucket).await;
+            let (reservation, others) = self.propose(author, host, catalog, signs).await;
             // 0.3.0 cannot read a drill's entry, and would then know of no earlier restore at all.
             let is_outdated = |it: &&Entry| (supersedes || !it.supersedes) && (it.is_drill || !is_drill);
             let outdated = others.iter().filter(is_outdated).copied().map(Name::Entry).collect();
@@ -78,12 +87,12 @@ impl Register {
         author: (u64, u64),
         host: &Host,
         catalog: &Catalog,
-        in_bucket: Option<u64>,
+        Signs { in_bucket, listed }: &Signs,
     ) -> (Reservation, Vec<Entry>) {
         let (fellows, others): (Vec<_>, Vec<_>) =
-            self.entries().await.into_iter().partition(|it| it.is_fellow_of(author));
+            self.entries().await.into_iter().chain(listed.iter().copied()).partition(|it| it.is_fellow_of(author));
         let (mut known, now_ms) = (Vec::from_iter(others.iter().map(Entry::earlier)), host.wall_clock_ms());
-        if let Some(number) = in_bucket {
+        if let Some(number) = *in_bucket {
             // A fellow has looked at the same bucket, and has then deleted the record that it went by.
             let is_on_record = known.iter().any(|other| other.accounts_for(number, now_ms))
                 || fellows.iter().any(|fellow| fellow.reservation.number > number);

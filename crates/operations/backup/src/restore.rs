@@ -21,6 +21,7 @@ use weir_runtime::{Address, Disk, Durability};
 use crate::listing::{Claim, Name};
 use crate::place::{Flaw, PARALLEL_FILES};
 use crate::point::explain_flaw;
+use crate::register::Signs;
 use crate::{Backup, Place, Register};
 
 /// How many pieces of an extent are read while an earlier one is written.
@@ -158,14 +159,14 @@ impl Restore<'_> {
     /// Records the incarnation that [`Restore::claim`] has `given` the voter `slot`, and gives its number.
     pub async fn reserve(&self, given: Succession, slot: usize) -> Reservation {
         let supersedes = self.heir.replaces && given == Succession::AfterLoss;
-        let (author, host, seen) = ((self.mark(), slot as u64), &self.backup.place.host, self.in_bucket.get());
-        self.register().reserve_as(author, host, &self.catalog, seen, supersedes, self.heir.is_drill).await
+        let (author, host) = ((self.mark(), slot as u64), &self.backup.place.host);
+        self.register().reserve_as(author, host, &self.catalog, &self.signs(), supersedes, self.heir.is_drill).await
     }
 
     /// Fails if earlier restores have left no numbers for this one. It comes after [`Restore::check_bucket`].
     pub async fn check_numbers(&self, slot: usize) -> Result<()> {
         let (author, host) = ((self.mark(), slot as u64), &self.backup.place.host);
-        let (next, _) = self.register().propose(author, host, &self.catalog, self.in_bucket.get()).await;
+        let (next, _) = self.register().propose(author, host, &self.catalog, &self.signs()).await;
         ensure!(
             self.catalog.can_begin_with(next),
             "earlier restores of this cluster have used up its offsets. Nothing was changed. If no client has read \
@@ -178,6 +179,10 @@ impl Restore<'_> {
              recoveries. Nothing was changed. For a drill, add --drill. If the original is gone for good, add --take-over"
         );
         Ok(())
+    }
+
+    fn signs(&self) -> Signs {
+        Signs { in_bucket: self.in_bucket.get(), listed: self.backup.listing.entries().collect() }
     }
 
     fn register(&self) -> Register {

@@ -1,9 +1,12 @@
 //! Backups under faults, and restores from final ones.
 
+use std::rc::Rc;
 use std::time::Duration;
 
-use weir_backup::{Backup, Keep, Place};
-use weir_simulation::{Shape, Trial, copier_of, story_with_backups};
+use weir_backup::{Backup, Heir, Keep, Place, Restore};
+use weir_catalog::incarnations::Succession;
+use weir_catalog::settings::Found;
+use weir_simulation::{Shape, SimulatedBucket, Trial, copier_of, story_with_backups};
 use weir_simulator::{DiskFaults, PlantedBug, Simulation, check_seeds};
 
 #[test]
@@ -84,5 +87,26 @@ fn a_place_that_its_moments_have_filled_is_freed_in_each_way_that_gives_them_up(
         points[..7].iter().filter(|_| schedule.is_none()).for_each(|(name, _)| disk.delete(name));
         assert!(back_up(schedule).await.expect("no room was made").moments <= 2);
         Backup::check(&place).await.unwrap();
+    });
+}
+
+#[test]
+fn a_restore_goes_above_an_earlier_one_though_the_place_has_just_gone_away() {
+    weir_simulator::simulate(0, async |simulation: Simulation| {
+        let trial = Trial::start(&simulation, Shape::usual(2)).await;
+        trial.expect_progress().await;
+        let bucket = SimulatedBucket::new(&simulation);
+        let place = Place::bucket(&simulation.host(), Rc::new(bucket.clone()));
+        copier_of(&trial.cluster, place.clone()).once().await.unwrap();
+        let reserve = async |is_away| {
+            let backup = Backup::open(&place).await.unwrap();
+            let plan = &backup.catalog().plan;
+            let found = Found { machines: plan.wanted.machines.clone(), settings: plan.settings.clone().unwrap() };
+            let restore = Restore::new(&backup, found, &Default::default(), Default::default(), Heir::default());
+            bucket.set_away(is_away);
+            restore.unwrap().reserve(Succession::AfterLoss, 0).await.number
+        };
+        let (first, second) = (reserve(false).await, reserve(true).await);
+        assert!(second >= first + 1_000_000_000, "{first} is followed by {second}");
     });
 }

@@ -81,9 +81,15 @@ impl FolderReports {
         self.reports.iter().map(|report| report.reserved.number).fold(0, u64::max)
     }
 
-    /// Whether the incarnation with this `number` is the one that was asked for. A word without a number may be newer.
+    /// Whether the incarnation with this `number` is the one that was asked for.
+    ///
+    /// A voter without a journal gets a word without a number, which may be newer. If it had a journal when this run began,
+    /// it has taken part since it was told.
     pub fn are_spent_on(&self, number: u64) -> bool {
-        let is_unnumbered = |report: &FolderReport| report.succession.is_some() && report.reserved.number == 0;
+        let has_taken_part = |report: &FolderReport| number > 0 && report.kept_up_to > Some(0);
+        let is_unnumbered = |report: &FolderReport| {
+            report.succession.is_some() && report.reserved.number == 0 && !has_taken_part(report)
+        };
         self.reserved() == number && !self.reports.iter().any(is_unnumbered) && !planted("spent-word-jumps-again")
     }
 
@@ -117,5 +123,23 @@ mod tests {
             reports.is_left_out(2, seen, 10)
         });
         assert_eq!(is_left_out, [true, true, false]);
+    }
+
+    #[test]
+    fn a_word_without_a_number_is_spent_once_its_voter_has_been_given_a_journal() {
+        let told = |number, kept_up_to| FolderReport {
+            succession: Some(Succession::AfterLoss),
+            kept_up_to: Some(kept_up_to),
+            reserved: Reservation { number, at_ms: 0 },
+            ..FolderReport::default()
+        };
+        let are_spent = |own, other, number| {
+            let mut reports = FolderReports::new(3, 0, own);
+            reports.note(1, other, Position::default());
+            reports.are_spent_on(number)
+        };
+        assert!(are_spent(told(7, 20), told(0, 20), 7));
+        assert!(!are_spent(told(7, 20), told(0, 0), 7));
+        assert!(!are_spent(told(9, 20), told(0, 20), 7) && !are_spent(told(0, 20), told(0, 20), 0));
     }
 }
