@@ -56,6 +56,8 @@ class Upgrade:
         self.step("It has taken a savepoint")
         live.weir("backup", "--to", "old-backup")
         self.follower = self.follow(old)
+        refusal = self.site.attempt(new, "set", "retention", "1s", "--dir", live.name)
+        demand("Nothing was changed" in refusal.stderr, f"an old machine has deleted without asking: {refusal}")
         self.restart(new, "The new release runs")
         if self.options.job_first:
             job.upgrade(live)

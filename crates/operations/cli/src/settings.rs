@@ -13,6 +13,9 @@ use weir_console::Target;
 
 use crate::output::say;
 
+/// The settings that delete data if they are made shorter.
+const CAN_DELETE: [&str; 3] = ["retention", "retention_mib", "kept_changes"];
+
 #[derive(Subcommand)]
 pub enum Command {
     /// Show the cluster's settings. See docs/settings.md.
@@ -85,8 +88,17 @@ fn show(target: &Target, is_json: bool) -> Result<()> {
 
 fn set(Watch { target, timeout }: &Watch, name: &str, value: String, job: Option<PathBuf>, delete: bool) -> Result<()> {
     let checker = job.map(std::path::absolute).transpose()?;
+    let delete = (delete || CAN_DELETE.contains(&name)).then_some(delete);
     let request = Set { name: name.to_owned(), value, patience: Some(*timeout), checker, delete };
-    let Changed { settings, job } = target.client()?.post_idempotent("/api/settings/set", &request)?;
+    let changed = target.client()?.post_idempotent("/api/settings/set", &request);
+    let Changed { settings, job } =
+        changed.map_err(|error| match format!("{error:#}").contains("unknown field `delete`") {
+            true => anyhow::anyhow!(
+                "that machine runs Weir 0.3.0, which would not say what this deletes. Nothing was changed. Finish the \
+             upgrade with `weir restart` first, or use the `weir` of 0.3.0"
+            ),
+            false => error,
+        })?;
     if settings.is_empty() {
         say!("`{name}` has that value already.")?;
     }

@@ -48,9 +48,9 @@ pub struct Set {
     /// The absolute path of a program to check an outside system with, in place of the job's.
     #[serde(default)]
     pub checker: Option<PathBuf>,
-    /// Whether it may delete records or changes. Machines of 0.3.0 do not know this, and do not ask.
-    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
-    pub delete: bool,
+    /// Whether it may delete records or changes. Machines of 0.3.0 would not ask, and refuse a request that says either.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub delete: Option<bool>,
 }
 
 /// A change of settings that was not refused.
@@ -106,7 +106,7 @@ pub async fn set(site: &Site, intent: Option<Intent>, request: Set) -> Result<Ch
             check_log(site, meta, shared).await?;
             check_systems(site.job(JobId::FIRST), checker.as_deref(), shared, systems, config.workers()).await
         };
-        if !delete {
+        if delete != Some(true) {
             check_keeps_all(meta, edit).await?;
         }
         stored::change_settings(meta, edit, check).await

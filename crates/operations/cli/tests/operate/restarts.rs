@@ -111,7 +111,7 @@ impl Waiting {
     fn change(&self, checker: &str) -> JoinHandle<String> {
         let (mut config, checker) = (self.cluster.config().clone(), Some(self.files.path().join(checker)));
         config.machines.truncate(1);
-        let request = Set { name: "postgres.host".into(), value: "new".into(), patience: None, checker, delete: false };
+        let request = Set { name: "postgres.host".into(), value: "new".into(), patience: None, checker, delete: None };
         let post = move || Client::new(&config, None)?.post::<_, Changed>("/api/settings/set", &request);
         std::thread::spawn(move || format!("{:#}", post().unwrap_err()))
     }
