@@ -10,6 +10,10 @@ use crate::names::Owner;
 use crate::session::{Server, Session};
 use crate::setup;
 
+/// The last epoch that was decided, given the row of `job`. Its head also moves when epochs are skipped.
+pub(crate) const LAST_EPOCH: &str =
+    "CASE WHEN is_decided THEN head + 1 ELSE (SELECT coalesce(max(epoch), 0) FROM epochs) END";
+
 /// The last epoch that the cluster `realm` is known there to have decided, if it has ever written there.
 pub async fn last_epoch(host: &Host, realm: Realm, connection: &Postgres) -> Result<Option<Epoch>> {
     let server = Server { host: host.clone(), connection: connection.clone() };
@@ -17,9 +21,7 @@ pub async fn last_epoch(host: &Host, realm: Realm, connection: &Postgres) -> Res
 }
 
 pub(crate) async fn last_epoch_at(server: &Server, owner: &Owner) -> Result<Option<Epoch>> {
-    // The head also moves when epochs are skipped.
-    let last = "CASE WHEN is_decided THEN head + 1 ELSE (SELECT coalesce(max(epoch), 0) FROM epochs) END";
-    Ok(ask_number(server, &format!("SELECT {last} FROM job WHERE owner = '{owner}'")).await?.map(Epoch))
+    Ok(ask_number(server, &format!("SELECT {LAST_EPOCH} FROM job WHERE owner = '{owner}'")).await?.map(Epoch))
 }
 
 /// What a `query` of the sink's own tables gives, if those exist and it gives a row.

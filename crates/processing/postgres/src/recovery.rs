@@ -14,6 +14,7 @@ use weir_ledger::{Epoch, Generation};
 use weir_runtime::Host;
 
 use crate::names::{Owner, list, quote};
+use crate::progress::LAST_EPOCH;
 use crate::session::{Server, Session, has_code};
 use crate::setup;
 
@@ -51,13 +52,12 @@ pub(crate) async fn settle(session: &Session, schema: &str, owner: &Owner, recov
         return Ok(());
     }
     // Another cluster's schema is refused by the fence, in better words.
-    let reached = format!("SELECT head + is_decided::int, coalesce(offered, 0) FROM job WHERE owner = '{owner}'");
+    let reached = format!("SELECT {LAST_EPOCH}, head, coalesce(offered, 0) FROM job WHERE owner = '{owner}'");
     if let Some(row) = session.run(&reached).await?.pop() {
-        let (decided, offered) = (Epoch(row[0].parse()?), Generation(row[1].parse()?));
-        ensure!(
-            decided <= epoch || nexts.contains(&decided.next()),
-            "it is at {decided} and the job only at {epoch}, {NEWER}"
-        );
+        let (decided, head, offered) = (Epoch(row[0].parse()?), Epoch(row[1].parse()?), Generation(row[2].parse()?));
+        ensure!(decided <= epoch, "it is at {decided} and the job only at {epoch}, {NEWER}");
+        // An earlier restore of the same backup may have skipped to its own jump, and committed nothing.
+        ensure!(nexts.iter().any(|next| head < *next), "it is at {head} and the job only at {epoch}, {NEWER}");
         ensure!(offered <= last_opened, "it has an epoch that {offered} has written, {NEWER}");
     }
     // One that is behind may be the original's, which the fence would shut out.

@@ -303,3 +303,22 @@ fn a_drill_leaves_the_record_of_a_real_restore_for_releases_that_know_no_drills(
     let count = |kind| names.iter().filter(|name| name.to_str().unwrap().starts_with(kind)).count();
     assert_eq!((count("incarnation-"), count("drill-")), (1, 1), "{names:?}");
 }
+
+#[test]
+fn a_restore_that_has_committed_nothing_leaves_the_database_fit_for_the_next() {
+    let (server, site) = with_database();
+    site.weir("up --dir original");
+    for command in ["set interval 1h", "savepoint take last", "backup --to backup --final", "down"] {
+        site.weir(&format!("{command} --dir original"));
+    }
+    let has_jumped = |number: &str| server.query(&format!("SELECT ({number}) > 1e9")) == "t";
+    let restore = |dir| site.weir(&format!("restore --dir {dir} --from backup --machines 1 --jump --take-over"));
+    restore("first");
+    until("the first to skip to its jump", || has_jumped("SELECT head FROM public_weir.job"));
+    site.destroy("first");
+    assert!(!has_jumped("SELECT max(epoch) FROM epochs"));
+
+    restore("second");
+    site.weir("set interval 300ms --dir second");
+    until("an epoch of the second", || has_jumped("SELECT max(epoch) FROM epochs"));
+}
