@@ -19,4 +19,7 @@
 
 **What is left.** The image still deletes objects of the log that it recodes, compacts or lets expire, and everything else after a day.
 
-**Tests.** One in `catalog/src/extents/grace.rs`, and `a_cluster_that_stood_still_goes_on_after_its_copy_has_swept` in `simulation/tests/traps/bucket_copies.rs`. That story was expected to fail. Its copy used to run on without a restart, which no image of disks can. It now starts as one does, and its own objects are deleted before the original returns, as the manual says.
+A clone of running machines, with their memory, begins with no start, and is not helped. The older story, whose copy runs on like that, is still expected to fail.
+
+**Tests.** One in `catalog/src/extents/grace.rs`, and `a_cluster_that_stood_still_goes_on_after_an_image_of_its_disks_has_swept` in `simulation/tests/traps/bucket_copies.rs`.
+`a_job_recovers_and_sweeps_beside_listings_that_take_minutes` restarts every machine, and demanded that all dead objects go. It now demands that of all objects that may be deleted, as the end of every other story does.

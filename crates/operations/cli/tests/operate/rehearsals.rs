@@ -312,13 +312,15 @@ fn a_restore_that_has_committed_nothing_leaves_the_database_fit_for_the_next() {
         site.weir(&format!("{command} --dir original"));
     }
     let has_jumped = |number: &str| server.query(&format!("SELECT ({number}) > 1e9")) == "t";
-    let restore = |dir| site.weir(&format!("restore --dir {dir} --from backup --machines 1 --jump --take-over"));
-    restore("first");
+    let restore = |dir| format!("restore --dir {dir} --from backup --machines 1 --jump --take-over");
+    let first =
+        Background(site.command(&restore("first")).env("WEIR_CRASH_AT", "postgres-before-prepare").spawn().unwrap());
     until("the first to skip to its jump", || has_jumped("SELECT head FROM public_weir.job"));
+    drop(first);
     site.destroy("first");
     assert!(!has_jumped("SELECT max(epoch) FROM epochs"));
 
-    restore("second");
+    site.weir(&restore("second"));
     site.weir("set interval 300ms --dir second");
     until("an epoch of the second", || has_jumped("SELECT max(epoch) FROM epochs"));
 }

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use weir_catalog::backups::ReadClosure;
-use weir_catalog::extents::{DeadObjects, ExtentId, LastObject, Span};
+use weir_catalog::extents::{DeletableObjects, ExtentId, LastObject, Span};
 use weir_catalog::job::JobState;
 use weir_meta::Meta;
 use weir_simulation::{Administrator, Shape, Trial, story_with_bucket};
@@ -475,7 +475,7 @@ fn a_job_recovers_and_sweeps_beside_listings_that_take_minutes() {
         let (before, mut dead) = (trial.cluster.query(JobState).await.latest, Vec::new());
         while trial.cluster.query(JobState).await.latest == before || dead.is_empty() {
             wait().await;
-            dead = Vec::from_iter(trial.cluster.query(DeadObjects(bucket.ids())).await);
+            dead = Vec::from_iter(trial.cluster.query(DeletableObjects(bucket.ids())).await);
         }
         while bucket.ids().iter().any(|it| dead.contains(it)) {
             wait().await;

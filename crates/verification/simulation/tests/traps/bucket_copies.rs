@@ -72,9 +72,28 @@ fn a_cluster_that_is_behind_its_copy_stops_and_harms_nothing() {
     }
 }
 
+// Expected to fail: a limit in docs/guarantees.md. A copy of the folders never sweeps, but a clone that has the
+// processes' memory too takes itself for a cluster that runs alone, and must delete what is dead.
+#[test]
+#[should_panic(expected = "an object that the bucket lacks")]
+fn a_cluster_that_stood_still_goes_on_after_its_copy_has_swept() {
+    let copy = simulate(0, async |simulation| {
+        let trial = until_copied(&simulation).await;
+        simulation.sleep(SECOND * 30).await;
+        contents_of(&trial)
+    });
+    simulate(0, async move |simulation| {
+        let trial = until_copied(&simulation).await;
+        trial.cluster.machines.iter().for_each(Machine::cut_power);
+        trial.cluster.bucket.with_contents(|contents| *contents = copy.value);
+        trial.cluster.machines.iter().for_each(Machine::start);
+        trial.expect_progress().await;
+    });
+}
+
 /// An image of the disks takes itself for a cluster that runs alone, and sweeps. Like every image, it begins with a start.
 #[test]
-fn a_cluster_that_stood_still_goes_on_after_its_copy_has_swept() {
+fn a_cluster_that_stood_still_goes_on_after_an_image_of_its_disks_has_swept() {
     let copy = simulate(0, async |simulation| {
         let trial = until_copied(&simulation).await;
         let needed = Vec::from_iter(trial.cluster.query(JobState).await.references());
