@@ -23,3 +23,4 @@ A clone of running machines, with their memory, begins with no start, and is not
 
 **Tests.** One in `catalog/src/extents/grace.rs`, and `a_cluster_that_stood_still_goes_on_after_an_image_of_its_disks_has_swept` in `simulation/tests/traps/bucket_copies.rs`.
 `a_job_recovers_and_sweeps_beside_listings_that_take_minutes` restarts every machine, and demanded that all dead objects go. It now demands that of all objects that may be deleted, as the end of every other story does.
+The real-process test of a bucket in `cli/tests/s3.rs` demanded the same after a restart. It now makes that demand of all objects before the restart, and again of all that are written after it.

@@ -59,8 +59,11 @@ fn every_bill_is_right_though_workers_the_coordinator_and_the_server_are_killed(
     server.restart();
     await_commits(&cluster);
     assert!(load.wait().unwrap().success());
+    await_sweep(&cluster, server.objects());
 
     cluster.down().unwrap();
+    // These stay for a day, since the cluster could be starting from an image of its disks.
+    let spared = server.objects();
     server.restart();
     cluster.up().unwrap();
     // Sent again, each reading is a duplicate only if the state has survived.
@@ -71,9 +74,12 @@ fn every_bill_is_right_though_workers_the_coordinator_and_the_server_are_killed(
 
     // Small writes go to the stores, so only the imported history is sure to be in the bucket.
     assert!(job(&cluster).references().filter(|extent| extent.is_object()).count() > 1, "the bucket holds no state");
-    let present = server.objects();
+    await_sweep(&cluster, server.objects().into_iter().filter(|file| !spared.contains(file)).collect());
+}
+
+fn await_sweep(cluster: &LocalCluster, present: Vec<PathBuf>) {
     let is_swept = |_: &Status| {
-        let needed: BTreeSet<_> = job(&cluster).references().map(|object| format!("{:016x}", object.0)).collect();
+        let needed: BTreeSet<_> = job(cluster).references().map(|object| format!("{:016x}", object.0)).collect();
         present.iter().all(|file| !file.exists() || needed.iter().any(|name| file.ends_with(name)))
     };
     cluster.wait_until("the bucket to hold nothing old but what is needed", PATIENCE, is_swept).unwrap();
