@@ -73,7 +73,11 @@ async fn cancels(cluster: &Secured, reader: &Client) {
     let cancelling = async {
         loop {
             sleep(Duration::from_millis(100)).await;
-            token.cancel_query(tls(cluster)).await.unwrap();
+            // The client was handed its socket, so its token knows no host.
+            let node = &cluster.0.ledger()[0];
+            let socket = TcpStream::connect((&*node.host, node.port)).await.unwrap();
+            let tls = MakeTlsConnect::<TcpStream>::make_tls_connect(&mut tls(cluster), &node.host).unwrap();
+            token.cancel_query_raw(socket, tls).await.unwrap();
         }
     };
     let endless = reader.simple_query("SELECT max(value) FROM generate_series(1, 1000000000000) value");
