@@ -13,3 +13,11 @@ We considered opening the sinks only after the inputs. A restore can fail in man
 **Cost.** None.
 
 **Test.** `a_restore_that_has_committed_nothing_leaves_the_database_fit_for_the_next` in `cli/tests/operate/rehearsals.rs`.
+
+## The first fix let a later backup in
+
+**Found by** a reading of that fix. It accepted any database whose last decided epoch was not *after* the checkpoint. But the moved head also passes `check_head`, and `publish` takes every epoch below the head as done. So a restore of a later backup would have gone on without the epochs in between, and with no error.
+
+**Fix.** A head that another restore has moved is accepted only if the last decided epoch is exactly the checkpoint's, and the head lies below this restore's own jump. `note_gaps` takes out the rows of `log_gaps` that the failed restore has left, which would have been subtracted twice.
+
+**Cost.** None. **Test.** `a_restore_that_has_decided_nothing_leaves_the_database_fit_for_another_of_that_epoch` in `testing/tests/sinks/postgres/restores.rs`.

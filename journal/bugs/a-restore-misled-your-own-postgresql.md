@@ -1,6 +1,6 @@
-# A restore misled your own PostgreSQL, in three ways
+# A restore misled your own PostgreSQL, in two ways
 
-All three lie in what the sink does between a restore and its first epoch. The tests are in `testing/tests/sinks/postgres/restores.rs`.
+Both lie in what the sink does between a restore and its first epoch. The tests are in `testing/tests/sinks/postgres/restores.rs`.
 
 ## A revoked grant came back
 

@@ -52,12 +52,16 @@ pub(crate) async fn settle(session: &Session, schema: &str, owner: &Owner, recov
         return Ok(());
     }
     // Another cluster's schema is refused by the fence, in better words.
-    let reached = format!("SELECT {LAST_EPOCH}, head, coalesce(offered, 0) FROM job WHERE owner = '{owner}'");
+    let reached =
+        format!("SELECT head + is_decided::int, coalesce(offered, 0), {LAST_EPOCH} FROM job WHERE owner = '{owner}'");
     if let Some(row) = session.run(&reached).await?.pop() {
-        let (decided, head, offered) = (Epoch(row[0].parse()?), Epoch(row[1].parse()?), Generation(row[2].parse()?));
-        ensure!(decided <= epoch, "it is at {decided} and the job only at {epoch}, {NEWER}");
-        // An earlier restore of the same backup may have skipped to its own jump, and committed nothing.
-        ensure!(nexts.iter().any(|next| head < *next), "it is at {head} and the job only at {epoch}, {NEWER}");
+        let (head, offered, last) = (Epoch(row[0].parse()?), Generation(row[1].parse()?), Epoch(row[2].parse()?));
+        // An earlier restore of this checkpoint has moved the head to its own jump, and has then decided nothing.
+        let is_only_moved = last == epoch && nexts.iter().any(|&next| head < next);
+        ensure!(
+            head <= epoch || nexts.contains(&head.next()) || is_only_moved,
+            "it is at {head} and the job only at {epoch}, {NEWER}"
+        );
         ensure!(offered <= last_opened, "it has an epoch that {offered} has written, {NEWER}");
     }
     // One that is behind may be the original's, which the fence would shut out.

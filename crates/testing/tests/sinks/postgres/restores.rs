@@ -96,6 +96,26 @@ fn a_table_without_a_key_fails_only_the_reader_who_has_seen_a_lost_epoch() {
 }
 
 #[test]
+fn a_restore_that_has_decided_nothing_leaves_the_database_fit_for_another_of_that_epoch() {
+    let server = Server::start(SETTINGS);
+    on_real_host(async |host| {
+        let job = Process::new(&host, &connection(&server), numbers());
+        job.fence(1).await.unwrap();
+        job.write_epoch(1, one_row).await;
+        job.write_epoch(2, one_row).await;
+        job.restore(2, 2, 100).await.unwrap();
+        for (epoch, next) in [(1, 200), (3, 200), (2, 50)] {
+            assert_fails(job.restore(3, epoch, next).await, "Nothing was changed in it");
+        }
+        job.restore(3, 2, 200).await.unwrap();
+        job.go_on(3, 200).await;
+        assert_fails(job.restore(4, 2, 300).await, "newer than this cluster");
+    });
+    assert_eq!(server.query("SELECT epoch FROM numbers ORDER BY 1"), "1\n2\n200");
+    assert_eq!(server.query("TABLE log_gaps"), "t|0|4|200|200");
+}
+
+#[test]
 fn skipped_records_are_listed_with_the_first_epoch_that_lacks_them() {
     let server = Server::start(SETTINGS);
     on_real_host(async |host| {
