@@ -149,14 +149,15 @@ mod tests {
 
     #[test]
     fn no_version_begins_that_the_running_backup_lacks() {
-        for (newest, refusal) in [(ClusterVersion::SECOND, Some(Refusal::OldBackup)), (ClusterVersion::THIRD, None)] {
+        let older = [ClusterVersion::SECOND, ClusterVersion::THIRD].map(|newest| (newest, Some(Refusal::OldBackup)));
+        for (newest, refusal) in older.into_iter().chain([(ClusterVersion::NEWEST, None)]) {
             let mut fixture = upgraded();
             let session = join(&mut fixture, Role::Tool, Versions { newest, ..Versions::SOURCE }).unwrap();
             let context = Context { session, index: 0, now_ms: 0, running_ms: 0 };
             SpareExtents::Nothing.apply(&mut fixture.catalog, &context).unwrap();
             assert_eq!(fixture.catalog.version_to_raise_to().err(), refusal);
             fixture.change(Change::End(session));
-            assert_eq!(fixture.catalog.version_to_raise_to(), Ok(ClusterVersion::THIRD));
+            assert_eq!(fixture.catalog.version_to_raise_to(), Ok(ClusterVersion::NEWEST));
         }
     }
 

@@ -48,7 +48,8 @@ mod tests {
         for (version, machines, program, refusal) in [
             (2, [2, 2], 2, ""),
             (2, [3, 2], 2, ""),
-            (1, [3, 3], 3, ""),
+            (3, [4, 3], 3, ""),
+            (1, [4, 4], 4, ""),
             (1, [2, 1], 1, "the cluster runs Weir 0.2.0"),
             (1, [3, 2], 2, "the cluster is at version 1"),
             (2, [2, 2], 1, "the job's program was built with Weir 0.2.0"),
