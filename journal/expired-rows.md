@@ -37,9 +37,18 @@ An upper bound alone, such as `start < X`, used to read what was left, and is no
 
 The first version refused `(meter, day) IN (SELECT meter, max(day) …)`. A row's `IN` also counts the pairs whose comparison `IS NOT FALSE`, and "could be true" says nothing of `NULL`. A bare comparison is `NULL` just where its bound is, which is enough for that.
 
+A second independent test then found five kinds of query within ten minutes, two of them made worse by this design:
+
+- A subquery that is run for each outer row has a session of its own, which lacked the planner. We had also taken the ledger's own check of ranges away from scans, so a plain `day >= old` in a `LATERAL` was no longer refused.
+- "No row of the other side matches" proved nothing where that side has expired rows too. A join of two such tables by their time dropped the rows, with the old bound that they had already met. Such a join now counts as no test at all.
+- `max(day)` was taken for the time itself, though its group also has later rows whose sum is short. So was a partition by the month. And rows that are missing from an outer join leave a row of `NULL`s, which a condition must drop as well.
+- A tested value that only reached the result, and no filter, was let through.
+- Right queries were refused: `current_date - day <= 3`, `ELSE 0.0`, and aggregates beyond the first five.
+
 ## What is left
 
-A join of the column with the same column of a table that has a floor too, such as itself, passes, since no remaining row names an expired time. It reads what is left.
+A join of the column with the same column of a table that has a floor too passes if the query names no time, and reads what is left. So do `EXCEPT` and `INTERSECT`, which compare by grouping, the total of a `ROLLUP`, and a condition on a time that has come out of a `LATERAL` subquery.
+A bound out of `unnest`, `ARRAY(…)` or `coalesce` is not followed, and so is refused.
 
 Bounds on `epoch` still have their own analysis in `conditions.rs`. There the same test found that a table without a key, such as `rejects`, was not told of a restore if its bound was a float or under `NOT`. `Relation::lists_changes` now says which tables are, for the ledger and for the planner alike.
 A bound on `epoch` that comes from a join is still not told of a restore.

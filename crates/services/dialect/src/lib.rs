@@ -35,7 +35,7 @@ mod types;
 pub use self::aggregate::is_distinct;
 pub use self::array::Items;
 pub use self::binder::{Bound, Context, bind, native_type, value_of_only_row};
-pub use self::binder::{kept_plan, recursive_plans};
+pub use self::binder::{kept_plan, plan_runs_with, recursive_plans};
 pub use self::call::NOW;
 pub use self::catalog::{Catalog, CatalogFunction, Found, Stability};
 pub use self::error::{Result, SqlError, SqlState};

@@ -23,6 +23,7 @@ const LOWER_BOUNDS: &[&str] = &[
     "@ - 1 >= ?",
     "@ >= (SELECT min(?) FROM meters)",
     "(@, meter) >= (?, 1)",
+    "? - @ <= 0",
 ];
 /// These let earlier times through, wherever `?` lies.
 const OTHER_CONDITIONS: &[&str] =
@@ -50,6 +51,13 @@ const BOUNDED_OTHERWISE: &[&str] = &[
     "SELECT sum(wh) FROM $ d WHERE EXISTS (SELECT 1 FROM meters m WHERE d.@ = ? + m.meter::int4)",
     "SELECT sum(wh) FROM $ d WHERE @ >= (SELECT max(?) FROM meters m WHERE m.meter = d.meter)",
     "SELECT count(*) FROM (SELECT meter FROM $ GROUP BY meter, @ HAVING max(@) >= ?) d",
+    "SELECT sum(x) FROM meters m, LATERAL (SELECT sum(wh) AS x FROM $ d WHERE d.meter = m.meter AND @ >= ?) y",
+    "SELECT sum((SELECT wh FROM $ d WHERE d.meter = m.meter AND @ >= ? ORDER BY @ LIMIT 1)) FROM meters m",
+    "SELECT sum(a.wh) FROM $ a JOIN $ b USING (meter, @) WHERE @ >= ?",
+    "SELECT sum(wh) FROM $ WHERE @ >= ANY (SELECT ? + meter::int4 FROM meters)",
+    "SELECT sum(wh) FROM $ d WHERE @ >= ? AND @ = (SELECT max(@) FROM $ e WHERE e.meter = d.meter)",
+    "SELECT sum(CASE WHEN @ < ? THEN 0.0 ELSE wh END) FROM $",
+    "SELECT stddev(CASE WHEN @ >= ? THEN wh END) FROM $",
 ];
 /// Expired rows would have changed the rows that pass.
 const NEVER_WHOLE: &[&str] = &[
@@ -58,6 +66,10 @@ const NEVER_WHOLE: &[&str] = &[
     "SELECT max(n) FROM (SELECT @ >= ?, count(*) AS n FROM $ GROUP BY 1) d",
     "SELECT count(*) FROM (SELECT meter FROM $ GROUP BY meter HAVING min(@) < ?) d",
     "SELECT sum(wh) FROM (SELECT * FROM $ ORDER BY @ LIMIT 20) d WHERE @ >= ?",
+    "SELECT sum(wh) FROM $ GROUP BY meter HAVING max(@) >= ?",
+    "SELECT sum(n) FROM (SELECT @, count(*) OVER (PARTITION BY @ + 1) AS n FROM $) d WHERE @ >= ?",
+    "SELECT count(*) FROM meters LEFT JOIN $ USING (meter) WHERE @ IS NULL OR @ >= ?",
+    "SELECT CASE WHEN @ >= ? THEN wh END FROM $",
 ];
 
 #[test]

@@ -5,12 +5,13 @@
 
 use std::collections::{BTreeMap, HashMap};
 use std::hash::{Hash, Hasher};
-use std::sync::{Arc, LazyLock, Mutex};
+use std::sync::{Arc, LazyLock, Mutex, OnceLock};
 
 use datafusion::arrow::array::{ArrayRef, AsArray, RecordBatch, StringArray};
 use datafusion::arrow::datatypes::{DataType, Field};
 use datafusion::common::ScalarValue;
 use datafusion::execution::SessionState;
+use datafusion::execution::context::QueryPlanner;
 use datafusion::execution::disk_manager::{DiskManagerBuilder, DiskManagerMode};
 use datafusion::execution::runtime_env::RuntimeEnvBuilder;
 use datafusion::logical_expr::expr::Placeholder;
@@ -34,6 +35,8 @@ use crate::typed::{Typed, to_text};
 
 /// A query of more would take many minutes.
 const MAX_RUNS: usize = 100_000;
+
+static PLANNER: OnceLock<Arc<dyn QueryPlanner + Send + Sync>> = OnceLock::new();
 
 /// What is wanted of a subquery's rows. Values are given as their [`Typed::stored`] texts.
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -157,6 +160,11 @@ fn cell(texts: &StringArray, row: usize) -> Option<&str> {
     datafusion::arrow::array::Array::is_valid(texts, row).then(|| texts.value(row))
 }
 
+/// Has `planner` plan each run of such a subquery in this process, as the session's own planner does for the rest.
+pub fn plan_runs_with(planner: Arc<dyn QueryPlanner + Send + Sync>) {
+    _ = PLANNER.set(planner);
+}
+
 /// A function cannot wait, so this blocks. The runtime must have several threads.
 fn run(plan: LogicalPlan) -> Result<Vec<RecordBatch>> {
     static SESSION: LazyLock<SessionState> = LazyLock::new(|| {
@@ -169,7 +177,9 @@ fn run(plan: LogicalPlan) -> Result<Vec<RecordBatch>> {
             spared_disk_bytes: 0,
             folder: ".".into(),
         });
-        session(SessionConfig::new(), room).with_runtime_env(runtime.expect("it needs no disk")).build()
+        let mut session = session(SessionConfig::new(), room).with_runtime_env(runtime.expect("it needs no disk"));
+        *session.query_planner() = PLANNER.get().cloned();
+        session.build()
     });
     let context: Arc<_> = SESSION.task_ctx();
     let rows = async { collect(prepare(plan, &*SESSION, &context).await?, context.clone()).await };

@@ -44,6 +44,7 @@ use sqlparser::ast;
 
 use self::aggregate::AggregateCall;
 use self::dependent::Dependent;
+pub use self::each_row::plan_runs_with;
 pub use self::foreign::native_type;
 use self::names::Scope;
 pub(crate) use self::names::name_in;

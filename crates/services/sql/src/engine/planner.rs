@@ -32,6 +32,7 @@ impl Planner {
         let configuration = SessionConfig::new().with_default_catalog_and_schema(DATABASE, "public");
         let session = weir_dialect::session(configuration, Room::new(limits)).with_runtime_env(runtime());
         let session = session.with_query_planner(Arc::new(crate::source::FloorGuard)).build();
+        weir_dialect::plan_runs_with(Arc::new(crate::source::FloorGuard));
         Self { session }
     }
 

@@ -31,6 +31,8 @@ pub(super) enum Form {
     Given(Expr),
     /// It never falls as the time rises, and so is at most this.
     Rising(Expr),
+    /// It never rises with the time, and so is at least this.
+    Falling(Expr),
     /// A truth value, which can be true only if the first is, and false only if the second is.
     Truth(Expr, Expr),
     /// Any value, which depends on the time.
@@ -50,7 +52,7 @@ impl Fact {
     }
 
     pub fn is_related(&self) -> bool {
-        self.is_tested || matches!(self.form, Form::Rising(_) | Form::Derived)
+        self.is_tested || matches!(self.form, Form::Rising(_) | Form::Falling(_) | Form::Derived)
     }
 
     pub fn is_rising(&self) -> bool {
@@ -60,7 +62,7 @@ impl Fact {
     /// Keeps only what holds whichever rows it is joined with.
     pub fn forget_partner(&mut self) {
         match &self.form {
-            Form::Given(it) | Form::Rising(it) if !it.any_column_refs() => {}
+            Form::Given(it) | Form::Rising(it) | Form::Falling(it) if !it.any_column_refs() => {}
             Form::Truth(yes, no) if !yes.any_column_refs() && !no.any_column_refs() => {}
             _ => *self = Fact::from_any([&*self]),
         }
@@ -103,6 +105,9 @@ impl Facts<'_> {
             (Expr::ScalarFunction(call), _) if keeps_order(call, &parts) => {
                 Some(Fact { form: Form::Rising(with_bounds(expr, &parts)), is_tested })
             }
+            (Expr::ScalarFunction(call), _) if is_age(call, &parts) => {
+                Some(Fact { form: Form::Falling(with_bounds(expr, &parts)), is_tested })
+            }
             (Expr::Case(case @ Case { expr: None, .. }), _) => self.chosen(case, &parts),
             _ => truth_of(expr, &parts).map(|(yes, no, is_tested)| Fact { form: Form::Truth(yes, no), is_tested }),
         };
@@ -122,6 +127,14 @@ impl Facts<'_> {
         if open.is_empty() {
             return Some(Fact { is_tested, ..last });
         }
+        // A bare comparison that can be neither false nor NULL is true.
+        if let ([[when, then], ..], [(first, _), ..]) = (branches, &case.when_then_expr[..])
+            && matches!(**first, Expr::BinaryExpr(BinaryExpr { op: Operator::Lt | Operator::LtEq, .. }))
+            && when.truth().1 == lit(false)
+            && when.truth().0 == lit(true)
+        {
+            return Some(Fact { is_tested: is_tested || then.is_tested, ..then.clone() });
+        }
         // The dialect writes `AND` and `OR` so, if their second part could fail.
         let results = case.when_then_expr.iter().map(|(_, then)| then).chain(&case.else_expr);
         results.filter_map(|it| it.as_literal()).find(|it| matches!(it, ScalarValue::Boolean(_)))?;
@@ -139,6 +152,7 @@ impl Facts<'_> {
         let form = match form {
             Form::Given(it) => Form::Given(small(it)?),
             Form::Rising(it) => Form::Rising(small(it)?),
+            Form::Falling(it) => Form::Falling(small(it)?),
             Form::Truth(yes, no) => Form::Truth(small(yes).unwrap_or(lit(true)), small(no).unwrap_or(lit(true))),
             other => other,
         };
@@ -201,7 +215,7 @@ fn is_plain(expr: &Expr) -> bool {
 fn with_bounds(expr: &Expr, parts: &[Fact]) -> Expr {
     let mut parts = parts.iter();
     let replace = |own: Expr| match parts.next().map(|part| &part.form) {
-        Some(Form::Given(it) | Form::Rising(it)) => Ok(Transformed::yes(it.clone())),
+        Some(Form::Given(it) | Form::Rising(it) | Form::Falling(it)) => Ok(Transformed::yes(it.clone())),
         _ => Ok(Transformed::no(own)),
     };
     expr.clone().map_children(replace).expect("replacing does not fail").data
@@ -231,6 +245,12 @@ fn keeps_order(call: &ScalarFunction, arguments: &[Fact]) -> bool {
         }
 }
 
+/// Whether it is a value minus the time, or the key of such.
+fn is_age(call: &ScalarFunction, arguments: &[Fact]) -> bool {
+    let forms = Vec::from_iter(arguments.iter().map(|it| &it.form));
+    matches!((call.name(), &forms[..]), ("-", [Form::Given(_), Form::Rising(_)]) | ("key", [Form::Falling(_)]))
+}
+
 /// As [`Fact::truth`] gives it, if `expr` is a condition that is understood.
 fn truth_of(expr: &Expr, parts: &[Fact]) -> Option<(Expr, Expr, bool)> {
     let always = || lit(true);
@@ -246,6 +266,8 @@ fn truth_of(expr: &Expr, parts: &[Fact]) -> Option<(Expr, Expr, bool)> {
         (Expr::BinaryExpr(BinaryExpr { op, .. }), [left, right]) => match (&left.form, &right.form) {
             (Form::Rising(most), Form::Given(bound)) => compared(most, *op, bound)?,
             (Form::Given(bound), Form::Rising(most)) => compared(most, op.swap()?, bound)?,
+            (Form::Given(bound), Form::Falling(least)) => compared(bound, *op, least)?,
+            (Form::Falling(least), Form::Given(bound)) => compared(bound, op.swap()?, least)?,
             _ => return None,
         },
         (Expr::InList(InList { list, negated: false, .. }), [Fact { form: Form::Rising(most), .. }, ..]) => {

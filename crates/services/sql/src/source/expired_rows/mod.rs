@@ -10,15 +10,16 @@ use std::collections::HashMap;
 use std::sync::Arc;
 
 use async_trait::async_trait;
-use datafusion::arrow::array::RecordBatch;
+use datafusion::arrow::array::{AsArray, RecordBatch};
 use datafusion::catalog::Session;
 use datafusion::common::tree_node::{Transformed, TreeNode, TreeNodeRecursion};
-use datafusion::common::{DFSchema, JoinType, Result, ScalarValue};
+use datafusion::common::{Column, DFSchema, JoinType, Result, ScalarValue};
 use datafusion::datasource::source_as_provider;
 use datafusion::execution::context::QueryPlanner;
 use datafusion::logical_expr::utils::conjunction;
 use datafusion::logical_expr::{
-    Aggregate, Expr, ExprSchemable, Join, LogicalPlan, LogicalPlanBuilder, TableScan, Window, lit,
+    Aggregate, Expr, ExprSchemable, Join, LogicalPlan, LogicalPlanBuilder, TableScan, Window, WindowFunctionDefinition,
+    lit,
 };
 use datafusion::physical_plan::{ExecutionPlan, collect};
 use datafusion::physical_planner::{DefaultPhysicalPlanner, PhysicalPlanner};
@@ -47,7 +48,8 @@ impl QueryPlanner for FloorGuard {
         })?;
         let mut walk = Walk { session, kept: HashMap::new() };
         for root in &roots {
-            if let Some(needed) = walk.follow(root).await?.into_iter().find(|rows| rows.is_tested) {
+            let is_needed = |rows: &Expired| rows.is_tested || rows.columns.iter().any(|column| column.is_tested);
+            if let Some(needed) = walk.follow(root).await?.into_iter().find(is_needed) {
                 return Err(read_failed(ReadError::BelowFloor(needed.floor)).into());
             }
         }
@@ -60,12 +62,32 @@ impl QueryPlanner for FloorGuard {
 struct Expired {
     floor: Floor,
     columns: Vec<Fact>,
-    /// The other side of the latest join, and whether the rows may have found no match there.
-    partner: Option<(Arc<LogicalPlan>, bool)>,
+    partner: Option<Partner>,
+    /// Whether a row of `NULL`s comes in their place, since they are missing from one side of an outer join.
+    is_padded: bool,
     /// Whether a condition on their time has not dropped them.
     is_tested: bool,
     /// Whether they have had a say in other rows, so that dropping them no longer helps.
     has_spread: bool,
+}
+
+/// The other side of the latest join.
+#[derive(Clone)]
+struct Partner {
+    plan: Arc<LogicalPlan>,
+    /// Whether rows that match none of its own come out all the same.
+    is_optional: bool,
+    /// Whether it lacks expired rows too, with which they might have matched.
+    has_expired: bool,
+}
+
+/// What a condition does to expired rows.
+#[derive(Clone, Copy, PartialEq)]
+enum Outcome {
+    /// It names no time, or only those of rows that are left.
+    Ignores,
+    Drops,
+    MayPass,
 }
 
 struct Walk<'a> {
@@ -81,10 +103,14 @@ impl Walk<'_> {
             if let LogicalPlan::TableScan(scan) = plan {
                 return self.scanned(scan).await;
             }
-            let mut left = Vec::new();
-            for (side, input) in plan.inputs().into_iter().enumerate() {
-                for rows in self.follow(input).await? {
-                    left.extend(self.pass(rows, plan, side).await);
+            let (mut sides, mut left) = (Vec::new(), Vec::new());
+            for input in plan.inputs() {
+                sides.push(self.follow(input).await?);
+            }
+            let have_expired = sides.iter().all(|side| !side.is_empty());
+            for (side, all) in sides.into_iter().enumerate() {
+                for rows in all {
+                    left.extend(self.pass(rows, plan, side, have_expired).await);
                 }
             }
             Ok(left)
@@ -110,7 +136,7 @@ impl Walk<'_> {
             };
             let mut columns = vec![Fact::default(); provider.schema().fields().len()];
             columns[place] = Fact::of(Form::Rising(lit(latest)));
-            vec![Expired { floor, columns, partner: None, is_tested: false, has_spread: false }]
+            vec![Expired { floor, columns, partner: None, is_padded: false, is_tested: false, has_spread: false }]
         };
         if let Some(places) = &scan.projection {
             all.iter_mut().for_each(|rows| rows.columns = places.iter().map(|&it| rows.columns[it].clone()).collect());
@@ -118,19 +144,17 @@ impl Walk<'_> {
         Ok(all)
     }
 
-    /// Takes `rows` through `step`, of whose inputs they come from the one at `side`.
-    async fn pass(&self, mut rows: Expired, step: &LogicalPlan, side: usize) -> Option<Expired> {
+    /// Takes `rows` through `step`, of whose inputs they come from the one at `side`. All may `have_expired` rows.
+    async fn pass(&self, mut rows: Expired, step: &LogicalPlan, side: usize, have_expired: bool) -> Option<Expired> {
         let input = step.inputs()[side].schema();
         match step {
-            LogicalPlan::Filter(filter) => {
-                let (may_pass, _, is_tested) = self.facts(input, &rows).of(&filter.predicate).truth();
-                if is_tested && !rows.has_spread && !self.may_hold(&rows, may_pass).await {
-                    return None;
-                }
-                rows.is_tested |= is_tested;
-            }
+            LogicalPlan::Filter(filter) => match self.test(&rows, input, &filter.predicate).await {
+                Outcome::Ignores => {}
+                Outcome::Drops => return None,
+                Outcome::MayPass => rows.is_tested = true,
+            },
             LogicalPlan::Projection(projection) => rows.columns = self.all_facts(input, &rows, &projection.expr),
-            LogicalPlan::Join(join) => return self.join(rows, join, side).await,
+            LogicalPlan::Join(join) => return self.join(rows, join, side, have_expired).await,
             LogicalPlan::Aggregate(aggregate) => self.group(&mut rows, aggregate).await,
             LogicalPlan::Window(window) => self.number(&mut rows, window),
             LogicalPlan::Sort(sort) => rows.has_spread |= sort.fetch.is_some(),
@@ -148,7 +172,35 @@ impl Walk<'_> {
         (rows.is_tested || rows.columns.iter().any(Fact::is_related)).then_some(rows)
     }
 
-    async fn join(&self, mut rows: Expired, join: &Join, side: usize) -> Option<Expired> {
+    async fn test(&self, rows: &Expired, schema: &DFSchema, condition: &Expr) -> Outcome {
+        let (may_pass, _, is_tested) = self.facts(schema, rows).of(condition).truth();
+        let needs_partner = may_pass.any_column_refs();
+        if !is_tested {
+            Outcome::Ignores
+        } else if rows.has_spread
+            || self.may_hold(rows, may_pass).await
+            || self.padding_may_pass(rows, schema, condition).await
+        {
+            Outcome::MayPass
+        } else if needs_partner && rows.partner.as_ref().is_some_and(|partner| partner.has_expired) {
+            Outcome::Ignores
+        } else {
+            Outcome::Drops
+        }
+    }
+
+    async fn padding_may_pass(&self, rows: &Expired, schema: &DFSchema, condition: &Expr) -> bool {
+        if !rows.is_padded {
+            return false;
+        }
+        let mut padding = rows.clone();
+        for (fact, field) in padding.columns.iter_mut().zip(schema.fields()).filter(|(fact, _)| fact.is_rising()) {
+            fact.form = ScalarValue::try_from(field.data_type()).map_or(Form::Derived, |null| Form::Given(lit(null)));
+        }
+        self.may_hold(rows, self.facts(schema, &padding).of(condition).truth().0).await
+    }
+
+    async fn join(&self, mut rows: Expired, join: &Join, side: usize, has_expired: bool) -> Option<Expired> {
         let (own, other) = if side == 0 { (&join.left, &join.right) } else { (&join.right, &join.left) };
         let keeps_unmatched = match join.join_type {
             JoinType::Inner => false,
@@ -159,12 +211,13 @@ impl Walk<'_> {
         rows.columns.iter_mut().for_each(Fact::forget_partner);
         let partners = other.schema().columns().into_iter().map(|it| Fact::of(Form::Given(Expr::Column(it))));
         rows.columns.extend(partners);
-        rows.partner = Some((other.clone(), false));
+        let partner = Partner { plan: other.clone(), is_optional: false, has_expired };
+        rows.partner = Some(partner.clone());
         let both = own.schema().join(other.schema()).unwrap_or_else(|_| DFSchema::empty());
         let equalities = join.on.iter().map(|(left, right)| left.clone().eq(right.clone()));
         let condition = conjunction(equalities.chain(join.filter.clone())).unwrap_or(lit(true));
-        let (may_match, _, is_tested) = self.facts(&both, &rows).of(&condition).truth();
-        let never_matches = is_tested && !rows.has_spread && !self.may_hold(&rows, may_match).await;
+        let outcome = self.test(&rows, &both, &condition).await;
+        let (is_tested, never_matches) = (outcome != Outcome::Ignores, outcome == Outcome::Drops);
         if never_matches && !keeps_unmatched {
             return None;
         }
@@ -178,7 +231,9 @@ impl Walk<'_> {
         let made = Fact { is_tested, ..Fact::default() };
         let of = |column| both.maybe_index_of_column(column).map_or(&made, |place| &rows.columns[place]).clone();
         let columns = join.schema.columns().iter().map(of).collect();
-        Some(Expired { columns, partner: Some((other.clone(), keeps_unmatched)), ..rows })
+        let is_padded =
+            rows.is_padded || join.join_type == JoinType::Full || join.join_type != JoinType::Inner && !keeps_unmatched;
+        Some(Expired { columns, partner: Some(Partner { is_optional: keeps_unmatched, ..partner }), is_padded, ..rows })
     }
 
     async fn group(&self, rows: &mut Expired, aggregate: &Aggregate) {
@@ -201,7 +256,8 @@ impl Walk<'_> {
                 rows.is_tested = true;
             }
             columns.push(match (call.func.name(), &arguments[..]) {
-                ("max", [only]) if only.is_rising() => only.clone(),
+                // A group with later rows too passes any test of this, so nothing else may be computed from it.
+                ("max", [only]) if only.is_rising() && aggregate.aggr_expr.len() == 1 => only.clone(),
                 ("count", _) => Fact::default(),
                 _ if is_tested => Fact::default(),
                 _ => Fact::from_any(&arguments),
@@ -217,17 +273,23 @@ impl Walk<'_> {
         for call in window.window_expr.iter().map(|it| it.clone().unalias()) {
             let Expr::WindowFunction(call) = call else { return rows.is_tested = true };
             let arguments = self.all_facts(input, rows, &call.params.args);
-            let is_apart = self.all_facts(input, rows, &call.params.partition_by).iter().any(Fact::is_rising);
+            let keys = Vec::from_iter(call.params.partition_by.iter().filter_map(column_of_key));
+            let keys = Vec::from_iter(keys.into_iter().filter_map(|key| input.maybe_index_of_column(key)));
+            let is_apart = keys.iter().any(|&key| rows.columns[key].is_rising());
             let first = call.params.order_by.first().filter(|it| !it.asc);
             let comes_last = first.is_some_and(|it| self.facts(input, rows).of(&it.expr).is_rising())
                 && ["row_number", "rank", "dense_rank"].contains(&call.fun.name());
             let filter = call.params.filter.as_ref().map(|it| self.facts(input, rows).of(it).truth());
-            let adds_nothing = arguments.first().is_some_and(|it| is_neutral(call.fun.name(), it));
+            let is_aggregate = matches!(call.fun, WindowFunctionDefinition::AggregateUDF(_));
+            let adds_nothing = is_aggregate && arguments.first().is_some_and(|it| is_neutral(call.fun.name(), it));
             let (may_count, _, is_filtered) = filter.unwrap_or((lit(true), lit(true), false));
             let is_tested = is_filtered || arguments.iter().any(|it| it.is_tested);
             let counts = !adds_nothing && !is_never(&may_count);
             rows.is_tested |= is_tested && counts;
             rows.has_spread |= counts && !is_apart && !comes_last;
+            // A partition may have later rows too, so only a test of its key drops it whole.
+            let others = rows.columns.iter_mut().enumerate().filter(|(place, _)| !keys.contains(place));
+            others.filter(|_| counts && !comes_last).for_each(|(_, fact)| *fact = Fact::from_any([&*fact]));
             results.push(if is_tested { Fact::default() } else { Fact::from_any(&arguments) });
         }
         rows.columns.extend(results);
@@ -248,13 +310,13 @@ impl Walk<'_> {
         }
         let alone = || LogicalPlanBuilder::empty(true);
         match rows.partner.as_ref().filter(|_| condition.any_column_refs()) {
-            Some((partner, may_lack)) => {
+            Some(Partner { plan: partner, is_optional, .. }) => {
                 let as_null = |part: Expr| match part.try_as_col() {
                     Some(_) => Ok(Transformed::yes(lit(ScalarValue::try_from(part.get_type(partner.schema())?)?))),
                     None => Ok(Transformed::no(part)),
                 };
                 let Ok(unmatched) = condition.clone().transform_up(as_null) else { return true };
-                *may_lack && self.has_row(alone(), unmatched.data).await.unwrap_or(true)
+                *is_optional && self.has_row(alone(), unmatched.data).await.unwrap_or(true)
                     || self.has_row(LogicalPlanBuilder::from(partner.clone()), condition).await.unwrap_or(true)
             }
             None => self.has_row(alone(), condition).await.unwrap_or(true),
@@ -268,12 +330,24 @@ impl Walk<'_> {
     }
 }
 
+fn column_of_key(key: &Expr) -> Option<&Column> {
+    match key {
+        Expr::ScalarFunction(call) if call.name() == "key" => call.args.first()?.try_as_col(),
+        other => other.try_as_col(),
+    }
+}
+
 /// Whether a row with this `argument` leaves the result of the `aggregate` as it is.
 fn is_neutral(aggregate: &str, argument: &Fact) -> bool {
     let Form::Given(Expr::Literal(value, _)) = &argument.form else { return false };
+    let is_zero = || {
+        let text = weir_dialect::to_text(&value.to_array().ok()?).ok()?;
+        Some(text.as_string_opt::<i32>()?.value(0).parse::<f64>().ok()? == 0.0)
+    };
     match aggregate {
-        "sum" if ScalarValue::new_zero(&value.data_type()).is_ok_and(|zero| zero == *value) => true,
-        "sum" | "count" | "avg" | "min" | "max" => value.is_null(),
+        // These keep a NULL.
+        _ if value.is_null() => aggregate == "string_agg" || !aggregate.ends_with("_agg"),
+        "sum" => is_zero() == Some(true),
         _ => false,
     }
 }
