@@ -48,11 +48,11 @@ def read_status(folder: Path) -> Any:
 
 
 @contextlib.contextmanager
-def temporary_cluster(machines: int) -> Iterator[Path]:
+def temporary_cluster(machines: int, partitions: int = 6) -> Iterator[Path]:
     with tempfile.TemporaryDirectory(prefix="weir-resets-") as temporary:
         folder, job = Path(temporary, "cluster"), Path(temporary, "job.sql")
         job.write_text(JOB)
-        shape = ["--machines", machines, "--workers", 1, "--partitions", 6, "--interval", "2s"]
+        shape = ["--machines", machines, "--workers", 1, "--partitions", partitions, "--interval", "2s"]
         try:
             run(WEIR, "up", "--dir", folder, *shape, "--job", job)
             yield folder

@@ -1,5 +1,6 @@
-use std::{cmp::Reverse, time::Duration};
+use std::{cmp::Reverse, collections::BTreeMap, time::Duration};
 
+use weir_catalog::log::{BrokerId, UserId};
 use weir_runtime::{Moment, faults::planted};
 
 use crate::{broker::Broker, budget::Budget, census, connection::MOST_UNANSWERED, staging::Haste};
@@ -25,6 +26,9 @@ const LIGHT_CREDIT: Duration = Duration::from_millis(500);
 /// It also tells whether the client is *light*: it sends few bytes, in small requests, ahead of its answers.
 pub(crate) struct Pace {
     unanswered: usize,
+    answered: u64,
+    /// Where its batches wait for a beat: at another leader, or else here. Each has the number of the last such request.
+    on_beat: BTreeMap<Option<BrokerId>, u64>,
     last_answer: Moment,
     prompt_requests: u32,
     /// How many requests have come since one was sent ahead of an answer.
@@ -42,6 +46,8 @@ impl Pace {
         let (patient_requests, bytes) = (PATIENT_REQUESTS, Budget::with_credit(LIGHT_CREDIT));
         Pace {
             unanswered,
+            answered: 0,
+            on_beat: BTreeMap::new(),
             last_answer,
             prompt_requests,
             patient_requests,
@@ -83,6 +89,29 @@ impl Pace {
         }
     }
 
+    /// Notes to which `leaders` the latest request goes, where `None` is this broker.
+    ///
+    /// Answers leave in order, so a client that is held up needs all its earlier batches too. They get the same `haste`.
+    pub fn spread_haste(
+        &mut self,
+        broker: &Broker,
+        user: UserId,
+        leaders: impl Iterator<Item = Option<BrokerId>>,
+        haste: Haste,
+    ) {
+        if haste == Haste::OnBeat {
+            let number = self.answered + self.unanswered as u64;
+            return self.on_beat.extend(leaders.map(|leader| (leader, number)));
+        }
+        for (leader, _) in std::mem::take(&mut self.on_beat).into_iter().filter(|&(_, last)| last > self.answered) {
+            match leader {
+                _ if planted("log-hastens-only-the-last-request") => {}
+                Some(leader) => broker.relay.hasten(user, leader, haste),
+                None => broker.staging.hasten(haste),
+            }
+        }
+    }
+
     /// Whether late answers slow the client. If not, its requests would pile up in the socket until it sent them again.
     pub fn can_be_slowed(&self) -> bool {
         !self.has_run_far_ahead || planted("log-lets-requests-pile-up")
@@ -93,7 +122,7 @@ impl Pace {
     }
 
     pub fn on_answer(&mut self, now: Moment) {
-        self.unanswered -= 1;
+        (self.unanswered, self.answered) = (self.unanswered - 1, self.answered + 1);
         self.last_answer = now;
     }
 }

@@ -9,7 +9,7 @@ use std::{rc::Rc, time::Duration};
 use tokio::sync::{Notify, oneshot};
 use weir_runtime::{Moment, faults::reached};
 
-use crate::{broker::Broker, census, census::Census};
+use crate::{broker::Broker, census, census::Census, staging::Haste};
 
 /// About a millisecond's work.
 const CONNECTIONS_A_TURN: usize = 32;
@@ -79,7 +79,7 @@ pub(crate) async fn run(broker: Rc<Broker>) {
         rounds.due.set(None);
         rounds.ended.notify_waiters();
         if period == cadence.period() && lead.is_zero() {
-            staging.hasten();
+            staging.hasten(Haste::Quiet);
         }
     }
 }

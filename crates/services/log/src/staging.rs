@@ -181,10 +181,10 @@ impl Staging {
         }
     }
 
-    /// Has what is staged flushed now.
-    pub fn hasten(&self) {
-        if !self.is_empty() {
-            self.haste.update(|haste| haste.max(Haste::Quiet));
+    /// Has what is staged flushed with at least this `haste`.
+    pub fn hasten(&self, haste: Haste) {
+        if !self.is_empty() && haste > self.haste.get() {
+            self.haste.set(haste);
             self.changed.notify_waiters();
         }
     }

@@ -88,8 +88,12 @@ pub(super) async fn begin<'a>(
     }
     rights::confirm(guest, &rights)?;
     let checked_at = host.now();
-    let wanted =
-        if request.acks == 0 { Haste::OnBeat } else { pace.borrow_mut().on_request(broker, checked_at, frame_bytes) };
+    let mut wanted = Haste::OnBeat;
+    if request.acks != 0 {
+        wanted = pace.borrow_mut().on_request(broker, checked_at, frame_bytes);
+        let leaders = valid.batches.iter().map(|batch| relay::next_stop(broker, batch));
+        pace.borrow_mut().spread_haste(broker, guest.allowance.user, leaders, wanted);
+    }
     // A relayed batch has waited for a flush already.
     let haste = broker.cadence.on_request(checked_at, frame_bytes).max(if is_relayed { Haste::Urgent } else { wanted });
     let (ValidBatches { batches, recoded, .. }, mut flushed) = (valid, None);

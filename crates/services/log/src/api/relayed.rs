@@ -3,6 +3,7 @@
 use std::{rc::Rc, time::Duration};
 
 use anyhow::Result;
+use bytes::Bytes;
 use kafka_protocol::messages::ProduceRequest;
 
 use super::{Answer, Call, produce};
@@ -21,6 +22,11 @@ pub(super) async fn begin<'a>(
     let (count, own_bytes) = (batches.len(), batches.iter().map(|it| it.storable.own_bytes()).sum::<usize>());
     guest.allowance.charge(bytes + own_bytes);
     broker.meta.vitals().carry(bytes);
+    if batches.is_empty() {
+        // It only says that a client is now held up by the batches of earlier parcels.
+        broker.staging.hasten(manifest.haste);
+        return Ok(Box::pin(async move { answer(broker, call, Vec::new()) }));
+    }
 
     broker.patiently(broker.catch_up(manifest.layout_version)).await?;
     broker.clock.confirm_if_in_doubt().await;
@@ -34,6 +40,10 @@ pub(super) async fn begin<'a>(
             Some(flushed) => produce::wait_for(broker, flushed, deadline).await.unwrap_or(vec![Fate::Unknown; count]),
             None => vec![Fate::Stuck; count],
         };
-        call.encode(&Receipt { fates, delay: broker.intake.delay(broker.host.now()) }.into_response())
+        answer(broker, call, fates)
     }))
+}
+
+fn answer(broker: &Broker, call: Call, fates: Vec<Fate>) -> Result<Option<Bytes>> {
+    call.encode(&Receipt { fates, delay: broker.intake.delay(broker.host.now()) }.into_response())
 }

@@ -30,7 +30,11 @@ const UNREACHABLE_AFTER: Duration = Duration::from_secs(4);
 pub(super) struct Link {
     leader: log::Broker,
     user: UserId,
-    unsent: RefCell<VecDeque<(Pending, Haste)>>,
+    unsent: RefCell<VecDeque<Pending>>,
+    /// What the next request asks for. A leader flushes all that it has, so this holds for earlier requests too.
+    haste: Cell<Haste>,
+    /// Whether batches have been sent since the last request that asked for a flush at once.
+    may_wait: Cell<bool>,
     /// The requests that await their answers, with when each was sent.
     sent: RefCell<VecDeque<(Moment, Vec<Pending>)>>,
     /// Of all the batches in both.
@@ -40,16 +44,25 @@ pub(super) struct Link {
 
 impl Link {
     pub fn open(broker: &Rc<Broker>, leader: &log::Broker, user: UserId) -> Rc<Link> {
-        let (unsent, sent, bytes, pushed) = Default::default();
-        let link = Rc::new(Link { leader: leader.clone(), user, unsent, sent, bytes, pushed });
+        let (unsent, haste, may_wait, sent, bytes, pushed) = Default::default();
+        let link = Rc::new(Link { leader: leader.clone(), user, unsent, haste, may_wait, sent, bytes, pushed });
         broker.host.spawn(link.clone().run(broker.clone())).detach();
         link
     }
 
     pub fn push(&self, pending: Pending, haste: Haste) {
         self.bytes.update(|bytes| bytes + pending.batch.storable.size());
-        self.unsent.borrow_mut().push_back((pending, haste));
+        self.unsent.borrow_mut().push_back(pending);
+        self.haste.update(|known| known.max(haste));
         self.pushed.notify_one();
+    }
+
+    /// If all batches have been sent, a request without any tells the leader.
+    pub fn hasten(&self, haste: Haste) {
+        if !self.unsent.borrow().is_empty() || self.may_wait.get() && self.bytes.get() > 0 {
+            self.haste.update(|known| known.max(haste));
+            self.pushed.notify_one();
+        }
     }
 
     pub fn is_full(&self) -> bool {
@@ -72,7 +85,7 @@ impl Link {
             _ = broker.host.timeout(RETRY_PAUSE, self.leaders_end(&broker)).await;
         }
         broker.relay.links.borrow_mut().remove(&(self.user, self.leader.id));
-        self.unsent.take().into_iter().for_each(|(it, _)| land(&broker, it, Fate::NotLeader));
+        self.unsent.take().into_iter().for_each(|it| land(&broker, it, Fate::NotLeader));
         broker.relay.drained.notify_waiters();
         if has_failed && broker.meta.version() >= ClusterVersion::THIRD && !broker.relay.is_probing.replace(true) {
             if self.is_unreachable(&broker).await {
@@ -137,22 +150,26 @@ impl Link {
     }
 
     async fn wait_for_unsent(&self) {
-        while self.unsent.borrow().is_empty() {
+        while self.unsent.borrow().is_empty() && self.haste.get() == Haste::OnBeat {
             self.pushed.notified().await;
         }
     }
 
     async fn next_request(&self, broker: &Broker) -> ProduceRequest {
         reached("log-relays");
-        let (mut batches, mut bytes, mut haste) = (Vec::new(), 0, Haste::OnBeat);
+        let (mut batches, mut bytes, haste) = (Vec::new(), 0, self.haste.get());
         let has_room = |count, bytes| count == 0 || count < MOST_BATCHES && bytes <= MOST_BYTES;
-        while let Some((pending, its_haste)) =
-            self.unsent.borrow_mut().pop_front_if(|(it, _)| has_room(batches.len(), bytes + it.batch.storable.size()))
+        while let Some(pending) =
+            self.unsent.borrow_mut().pop_front_if(|it| has_room(batches.len(), bytes + it.batch.storable.size()))
         {
-            (bytes, haste) = (bytes + pending.batch.storable.size(), haste.max(its_haste));
+            bytes += pending.batch.storable.size();
             batches.push(pending);
         }
+        if self.unsent.borrow().is_empty() {
+            self.haste.take();
+        }
         let request = if broker.meta.version() >= ClusterVersion::THIRD {
+            self.may_wait.set(haste != Haste::Urgent);
             let draft = parcel::Draft::new(broker, self.user, &batches, haste);
             self.sent.borrow_mut().push_back((broker.host.now(), batches));
             draft.into_request(broker).await

@@ -27,7 +27,7 @@ use weir_runtime::{Moment, faults::planted, version::ClusterVersion};
 use self::link::Link;
 use crate::broker::Broker;
 use crate::sequencer::Fate;
-use crate::staging::{Haste, Pending};
+use crate::staging::{Haste, Pending, ValidBatch};
 
 /// The most by which a request with one batch is larger than that batch.
 pub(crate) const WRAPPING_BYTES: usize = 512;
@@ -95,18 +95,20 @@ pub(crate) fn target(broker: &Broker, partition: PartitionId, route: Route) -> O
     }
 }
 
+/// The leader to which a new `batch` can go at once. Without one it is for the flusher.
+pub(crate) fn next_stop(broker: &Broker, batch: &ValidBatch) -> Option<log::BrokerId> {
+    let (tickets, partition) = (broker.relay.tickets.borrow(), batch.partition);
+    let is_first = || tickets.get(partition.0 as usize).is_none_or(|it| Rc::strong_count(it) == 1);
+    let can_go = || (is_first() || planted("log-relays-past-flusher")) && !holds_back(broker, partition);
+    target(broker, partition, batch.route).filter(|_| can_go())
+}
+
 /// Passes a new batch on if it can go at once, and otherwise gives it back, for the flusher.
 pub(crate) fn divert(broker: &Rc<Broker>, mut pending: Pending, haste: Haste) -> Option<Pending> {
-    let (relay, partition) = (&broker.relay, pending.batch.partition);
-    let is_first = || relay.tickets.borrow().get(partition.0 as usize).is_none_or(|it| Rc::strong_count(it) == 1);
-    match target(broker, partition, pending.batch.route) {
-        Some(leader) if (is_first() || planted("log-relays-past-flusher")) && !holds_back(broker, partition) => {
-            pending.taken_at = broker.host.now();
-            pass_on(broker, leader, pending, haste);
-            None
-        }
-        _ => Some(relay.with_ticket(pending)),
-    }
+    let Some(leader) = next_stop(broker, &pending.batch) else { return Some(broker.relay.with_ticket(pending)) };
+    pending.taken_at = broker.host.now();
+    pass_on(broker, leader, pending, haste);
+    None
 }
 
 /// Takes from the flusher's `batches` for `partition` those that are not its own to decide on. Gives whether the rest must wait.
@@ -175,6 +177,13 @@ fn land(broker: &Broker, pending: Pending, fate: Fate) {
 impl Relay {
     pub fn is_in_use(&self) -> bool {
         !self.links.borrow().is_empty()
+    }
+
+    /// Has `leader` flush the user's batches that are under way to it with at least this `haste`.
+    pub fn hasten(&self, user: UserId, leader: log::BrokerId, haste: Haste) {
+        if let Some(link) = self.links.borrow().get(&(user, leader)) {
+            link.hasten(haste);
+        }
     }
 
     /// Waits until none of the user's links is full.

@@ -154,6 +154,54 @@ fn no_request_fails_or_is_overtaken_while_leaders_move() {
     PlantedBug::new("log-relays-past-flusher", "has overtaken").assert_caught(0..200, send_while_leaders_move);
 }
 
+/// Like librdkafka, the client puts one partition in a request, and can send no sixth until the first is answered.
+async fn fill_windows_beside_a_steady_load(simulation: Simulation) {
+    let (policy, adjust) =
+        (LogPolicy { calm_ms: 600_000, ..LogPolicy::default() }, |it: &mut Settings| it.flush_interval = seconds(1));
+    let world = World::start_with(&simulation, 10, policy, LogLimits::default(), adjust).await;
+    world.cluster.meta.execute(SpreadLeaders).await;
+    let zone = world.cluster.machines[simulation.pick(&[0, 1, 2, 3, 4])].name();
+    let (mut steady, mut connection) = (connect_in(&world, zone).await, connect_in(&world, zone).await);
+    let to = |partition| {
+        let mut request = produce(batch("", 0, None));
+        request.topic_data[0].partition_data[0].index = partition;
+        request
+    };
+    // A quiet broker would flush at once anyway.
+    let load = async {
+        for partition in (0..10).cycle() {
+            steady.send(&to(partition).with_acks(0)).await.unwrap();
+            simulation.sleep(Duration::from_millis(2)).await;
+        }
+    };
+    let windows = async {
+        for _ in 0..10 {
+            simulation.sleep(simulation.duration(seconds(1)..seconds(2))).await;
+            let sending = async {
+                for number in 0..10 {
+                    if number >= 5 {
+                        fate(&mut connection).await.unwrap();
+                    }
+                    simulation.sleep(simulation.pick(&[Duration::ZERO, Duration::from_millis(20)])).await;
+                    connection.send(&to(number)).await.unwrap();
+                }
+            };
+            simulation.within(Duration::from_millis(600), "the answers to a full window", sending).await;
+            for _ in 0..5 {
+                fate(&mut connection).await.unwrap();
+            }
+        }
+    };
+    futures::future::select(Box::pin(load), Box::pin(windows)).await;
+}
+
+#[test]
+fn a_client_that_can_send_no_more_waits_for_no_leaders_beat() {
+    check_seeds(0..5, fill_windows_beside_a_steady_load);
+    PlantedBug::new("log-hastens-only-the-last-request", "the answers to a full window")
+        .assert_caught(0..2, fill_windows_beside_a_steady_load);
+}
+
 #[test]
 fn a_client_goes_elsewhere_while_its_broker_cannot_reach_a_leader_and_comes_back() {
     check_seeds(0..5, async |simulation| {
