@@ -1,7 +1,7 @@
 //! Machines that start again with another `weir`, another address, or other files.
 
 use std::fs;
-use std::os::unix::fs::symlink;
+use std::os::unix::fs::{PermissionsExt, symlink};
 use std::path::Path;
 use std::process::Command;
 use std::thread::JoinHandle;
@@ -52,6 +52,27 @@ fn a_rolling_restart_follows_a_link_and_leaves_the_machines_up_if_that_weir_woul
     succeed(&dir, "restart --dir . --timeout 120s");
     let store = cluster.process("m1", Role::Store).unwrap();
     assert!(fs::read_link(format!("/proc/{}/exe", store.pid)).unwrap().ends_with("next"));
+}
+
+/// The console's threads write to their sockets until the very moment at which the next `weir` takes over.
+#[test]
+fn sigpipe_stays_ignored_while_a_machine_becomes_its_next_run() {
+    let folder = tempfile::tempdir().unwrap();
+    let (link, dir, seen) = (folder.path().join("weir"), folder.path().join("data"), folder.path().join("seen"));
+    symlink(WEIR, &link).unwrap();
+    let _cluster = LocalCluster::create(WEIR, &dir, &one_machine(false)).unwrap().stopping_on_drop().unwrap();
+    assert!(Command::new(&link).args(["up", "--dir"]).arg(&dir).status().unwrap().success());
+    let script =
+        format!("#!/bin/sh\n[ $1 = machine ] && grep SigIgn /proc/self/status > {seen:?}\nexec {WEIR:?} \"$@\"\n");
+    fs::remove_file(&link).unwrap();
+    fs::write(&link, script).unwrap();
+    fs::set_permissions(&link, fs::Permissions::from_mode(0o755)).unwrap();
+
+    succeed(&dir, "restart --dir . --timeout 120s");
+    let seen = fs::read_to_string(seen).unwrap();
+    let ignored = u64::from_str_radix(seen.split_whitespace().last().unwrap(), 16).unwrap();
+    const SIGPIPE: u32 = 13;
+    assert_ne!(ignored & 1 << (SIGPIPE - 1), 0, "{seen}");
 }
 
 /// Makes a program `name` that leaves the file `NAME.began`, and ends when there is a `NAME.end`. As a machine, it is `weir`.

@@ -2,11 +2,12 @@
 //!
 //! The supervisor replaces itself with a new run of its program, and so takes up a new build of Weir.
 
-use std::ffi::OsString;
+use std::collections::BTreeMap;
+use std::ffi::{CString, OsString, c_char};
 use std::future::pending;
-use std::os::unix::process::CommandExt;
+use std::os::unix::ffi::OsStringExt;
 use std::path::{Path, PathBuf};
-use std::process::{Command, Stdio};
+use std::process::Stdio;
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
@@ -101,7 +102,26 @@ async fn rehearse(site: &Site, launcher: &Launcher) -> Result<()> {
 /// Becomes a new run of this program. It returns only if that fails.
 pub(super) fn start_again(launcher: &Launcher, restart: Revision) -> std::io::Error {
     tracing::info!("restarting, as the plan asks");
-    Command::new(&launcher.command).args(launcher.arguments()).env(RESTART_VARIABLE, restart.0.to_string()).exec()
+    let mut variables = BTreeMap::from_iter(std::env::vars_os());
+    variables.insert(RESTART_VARIABLE.into(), restart.0.to_string().into());
+    let variables = variables.into_iter().map(|(name, value)| OsString::from_iter([name, "=".into(), value]));
+    execute(std::iter::once(launcher.command.clone().into()).chain(launcher.arguments()), variables)
+}
+
+/// Replaces this process with the program that the first of `words` names.
+///
+/// The standard library's `exec` first makes SIGPIPE fatal again. Other threads still write to sockets then, so a
+/// peer that had hung up would kill the machine.
+#[expect(unsafe_code, reason = "neither the standard library nor rustix has an exec that leaves signals alone")]
+fn execute(words: impl Iterator<Item = OsString>, variables: impl Iterator<Item = OsString>) -> std::io::Error {
+    let terminated = |text: OsString| CString::new(text.into_vec()).expect("the system gave it, so it has no NUL");
+    let (words, variables) = (Vec::from_iter(words.map(terminated)), Vec::from_iter(variables.map(terminated)));
+    let pointers = |all: &[CString]| -> Vec<*const c_char> {
+        all.iter().map(|text| text.as_ptr()).chain([std::ptr::null()]).collect()
+    };
+    // SAFETY: both lists end with a null pointer, and they and their strings outlive the call.
+    unsafe { libc::execve(words[0].as_ptr(), pointers(&words).as_ptr(), pointers(&variables).as_ptr()) };
+    std::io::Error::last_os_error()
 }
 
 impl Launcher {
