@@ -63,7 +63,7 @@ pub(crate) async fn read<'a>(
     let limit = broker.history_patience.limit(broker.host.now());
     let stretches = match broker.host.timeout(limit, reading).await {
         Ok(outcome) => outcome?,
-        Err(_) if broker.store.is_bucket_failing() => return Err(ErrorCode::KafkaStorageError),
+        Err(_) if broker.store.has_failing_read() => return Err(ErrorCode::KafkaStorageError),
         Err(_) => return Err(ErrorCode::NotLeaderOrFollower),
     };
     let held = memory.hold(stretches.iter().map(Stretch::memory_bytes).sum());
@@ -125,7 +125,7 @@ async fn read_in(slot: Slot, broker: Rc<Broker>, wants: Vec<Want>, most_bytes: u
         return outcome;
     }
     // The fetch gets its error. The read goes on, to tell a slow bucket, which earns more time, from a silent one.
-    while broker.store.is_bucket_failing() {
+    while broker.store.has_failing_read() {
         if let Ok(outcome) = broker.host.timeout(LOOK_PERIOD, &mut reading).await {
             outcome?;
             break;

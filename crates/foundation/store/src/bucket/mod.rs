@@ -11,6 +11,7 @@ mod retry;
 mod scrub;
 mod standing;
 mod sweep;
+mod trials;
 
 use std::cell::Cell;
 use std::rc::Rc;
@@ -18,7 +19,8 @@ use std::time::Duration;
 
 use async_trait::async_trait;
 use bytes::Bytes;
-use tokio::sync::{Mutex, Semaphore};
+use futures::FutureExt;
+use tokio::sync::Semaphore;
 use weir_catalog::extents::{ExtentId, LastObject, Span};
 use weir_catalog::sessions::ClusterId;
 use weir_meta::Meta;
@@ -27,10 +29,12 @@ use weir_runtime::faults::crash_point;
 
 pub use self::copies::{flag_name, id_in_name};
 pub use self::offload::Reservation;
-use self::retry::{Straggler, Troubles};
+use self::retry::Straggler;
+pub(crate) use self::retry::Troubles;
 use self::standing::Standing;
 pub use self::standing::{Haste, Reader};
 pub use self::sweep::SWEEP_REST_PER_PAGE;
+use self::trials::Trials;
 use crate::{Store, Written, blocks};
 
 /// The most reads that one process has under way.
@@ -101,9 +105,8 @@ pub struct Bucket {
     /// Only this cluster writes here, so others may share the bucket.
     folder: Rc<str>,
     reads: Rc<Semaphore>,
-    /// For the one read that [goes on](Bucket::read_unless_failing) while requests fail.
-    trial: Rc<Mutex<()>>,
-    troubles: Rc<Troubles>,
+    pub(crate) trials: Rc<Trials>,
+    pub(crate) troubles: Rc<Troubles>,
     standing: Rc<Standing>,
     /// Whether a sweep is held up by objects of a copy of the cluster.
     is_shared: Rc<Cell<bool>>,
@@ -118,7 +121,7 @@ impl Bucket {
         let folder = folder_of(meta.cluster()).into();
         let reads = Rc::new(Semaphore::new(READS_IN_FLIGHT));
         let check_patience = Rc::new(Cell::new(retry::LEAST_PATIENCE));
-        let (trial, troubles, standing, is_shared, check_straggler) = Default::default();
+        let (trials, troubles, standing, is_shared, check_straggler) = Default::default();
         Bucket {
             host,
             meta,
@@ -126,7 +129,7 @@ impl Bucket {
             objects,
             folder,
             reads,
-            trial,
+            trials,
             troubles,
             standing,
             is_shared,
@@ -152,7 +155,8 @@ impl Bucket {
         let name = self.name_of(span.extent);
         crash_point("bucket-before-put");
         // Every attempt has the same bytes, so it does not matter which of them land, or in what order.
-        self.insist("write to", length, || self.objects.put(&name, pieces.clone())).await;
+        let put = || self.objects.put(&name, pieces.clone());
+        self.insist_and_tell("write to", length, put, || self.standing.note_failing_write()).await;
         crash_point("bucket-after-put");
         Written { span, hold }
     }
@@ -175,9 +179,12 @@ impl Bucket {
 
     async fn list_once(&self, after: String) -> Result<Vec<String>, ObjectError> {
         let (began, patience) = (self.host.now(), self.check_patience.get());
-        let (objects, folder, mut straggler) = (self.objects.clone(), self.folder.clone(), self.check_straggler.take());
-        let listing = Box::pin(async move { objects.list(&folder, Some(&after), PAGE).await });
-        let names = self.attempt("use", patience, listing, &mut straggler).await;
+        let mut straggler = self.check_straggler.take();
+        let listing = || {
+            let (objects, folder, after) = (self.objects.clone(), self.folder.clone(), after.clone());
+            async move { objects.list(&folder, Some(&after), PAGE).await }.boxed_local()
+        };
+        let names = self.attempt("use", 0, patience, listing, &mut straggler).await;
         if names.is_err() {
             self.check_straggler.set(straggler);
         }

@@ -1,10 +1,13 @@
 //! Ranged reads. A request costs far more than its bytes, so neighbours share one.
 
+use std::future::pending;
 use std::ops::Range;
 use std::time::Duration;
 
 use bytes::Bytes;
-use futures::{StreamExt, stream};
+use futures::future::select_all;
+use futures::{FutureExt, StreamExt, stream};
+use tokio::sync::{SemaphorePermit, mpsc};
 use weir_catalog::extents::{BLOCK_BYTES, DeadObjects, ExtentId, LossOf, ReportObject, Span};
 use weir_runtime::faults::{planted, reached};
 
@@ -18,10 +21,13 @@ const WIDEST_GAP: u64 = 128;
 const MOST_BLOCKS: u64 = 1024;
 /// Bytes can be damaged on their way, too.
 const TRIES_FOR_SOUND_BYTES: usize = 4;
-/// How often a read that may give up looks whether requests are failing.
-const LOOK_PERIOD: Duration = Duration::from_millis(250);
-/// For how long one of those reads goes on all the same.
+/// For how long a [trial](super::trials) goes on.
 const LONGEST_TRIAL: Duration = Duration::from_secs(120);
+/// A probe tries so many objects, since one that cannot be read says nothing of the bucket.
+const PROBED_OBJECTS: usize = 4;
+
+/// Where a read that may give up hears of the first object on which it is failing.
+type Alarm = mpsc::Sender<ExtentId>;
 
 /// Blocks of one object that are read together.
 #[derive(Debug, PartialEq)]
@@ -35,12 +41,17 @@ struct Request {
 impl Bucket {
     /// The bytes of each span, in order, verified against their checksums. This waits for as long as the bucket is away.
     pub async fn read_many(&self, spans: &[Span]) -> Result<Vec<Bytes>, ObjectError> {
-        self.read_or_locate_loss(spans).await.map_err(|(_, error)| error)
+        self.read_or_locate_loss(spans, None).await.map_err(|(_, error)| error)
     }
 
-    async fn read_or_locate_loss(&self, spans: &[Span]) -> Result<Vec<Bytes>, (Span, ObjectError)> {
+    async fn read_or_locate_loss(
+        &self,
+        spans: &[Span],
+        alarm: Option<&Alarm>,
+    ) -> Result<Vec<Bytes>, (Span, ObjectError)> {
         let mut outputs = vec![Vec::new(); spans.len()];
-        let fetch = async |request: Request| (self.fetch(&request).await, request);
+        let fetch =
+            async |request: Request| (self.fetch(&request, self.reads.acquire().await.ok(), alarm).await, request);
         let mut replies = stream::iter(plan(spans)).map(fetch).buffered(READS_IN_FLIGHT);
         while let Some((reply, request)) = replies.next().await {
             let stored = reply.map_err(|error| (request.span(), error))?;
@@ -51,28 +62,41 @@ impl Bucket {
         Ok(outputs.into_iter().map(Bytes::from).collect())
     }
 
-    /// The same, but of all that are under way while requests fail, only one waits. The others give up, so that they free
-    /// what their callers need for reading from the stores. The cause is logged.
+    /// The same, but it gives up once its own requests fail, unless it is their object's [trial](super::trials). The cause
+    /// is logged.
     ///
     /// The error has an object if this read has failed on it, and its loss is confirmed.
     pub(crate) async fn read_unless_failing(&self, spans: &[Span]) -> Result<Vec<Bytes>, Option<ExtentId>> {
+        let scout = self.trials.admit(spans.iter().map(|span| span.extent)).map_err(|_| None)?;
+        let (alarm, mut failing) = mpsc::channel(1);
         let giving_up = async {
-            while !self.is_failing() || planted("offloaded-reads-never-give-up") {
-                self.host.sleep(LOOK_PERIOD).await;
-            }
-            if let Ok(_trial) = self.trial.try_lock() {
-                self.host.sleep(LONGEST_TRIAL).await;
+            let object = failing.recv().await.expect("the sender outlives this");
+            drop(scout);
+            if let Some(trial) = self.trials.note_failure(object) {
+                let probing = self.probe().map(|_| trial.note_other_read()).then(|()| pending::<()>());
+                _ = self.host.timeout(LONGEST_TRIAL, probing).await;
             }
         };
         let outcome = tokio::select! {
             biased;
-            () = giving_up => return Err(None),
-            outcome = self.read_or_locate_loss(spans) => outcome,
+            () = giving_up, if !planted("offloaded-reads-never-give-up") => return Err(None),
+            outcome = self.read_or_locate_loss(spans, Some(&alarm)) => outcome,
         };
         match outcome {
             Ok(bytes) => Ok(bytes),
             Err((span, _)) => Err(self.report_loss(span).await.then_some(span.extent)),
         }
+    }
+
+    /// Waits until the bucket has let this process read, as a recovery would have to, and says how long that read took.
+    pub async fn probe(&self) -> Duration {
+        let names = self.insist("list", 0, || self.objects.list(&self.folder, None, PROBED_OBJECTS)).await;
+        let read = async |name: &String| self.insist("read from", 0, || self.objects.get(name, 0..BLOCK_BYTES)).await;
+        let began = self.host.now();
+        if !names.is_empty() {
+            select_all(names.iter().map(|name| read(name).boxed_local())).await;
+        }
+        self.host.now() - began
     }
 
     /// Says whether the loss was confirmed already. Consumers retry without end, so only news becomes a command.
@@ -88,29 +112,41 @@ impl Bucket {
     /// Fails unless the bucket has the last block of `span`. A writer waits for this, so it queues behind no other read.
     pub async fn check_end(&self, span: Span) -> Result<(), ObjectError> {
         let last_byte = Span { offset: span.end().max(1) - 1, length: 1, ..span };
-        self.fetch_at_once(&plan(&[last_byte])[0]).await.map(drop)
+        self.fetch(&plan(&[last_byte])[0], None, None).await.map(drop)
     }
 
     /// As many of some `blocks` as `object` has, unchecked, if they come at the first try.
     pub(crate) async fn try_read_blocks(&self, object: ExtentId, blocks: Range<u64>) -> Option<Bytes> {
         let read = async {
-            let _turn = self.reads.acquire().await.ok().filter(|_| !self.is_failing())?;
+            let _turn = self.reads.acquire().await.ok()?;
+            // In an outage, the scouts are the reads that follow this one.
+            self.trials.admit(std::iter::once(object)).ok().filter(Option::is_none).map(drop)?;
             let range = blocks::stored_bytes(blocks.start)..blocks::stored_bytes(blocks.end);
             self.objects.get(&self.name_of(object), range).await.ok()?
         };
         self.host.timeout(LEAST_PATIENCE, read).await.ok()?
     }
 
-    async fn fetch(&self, request: &Request) -> Result<Bytes, ObjectError> {
-        let _turn = self.reads.acquire().await.expect("the semaphore is never closed");
-        self.fetch_at_once(request).await
-    }
-
-    async fn fetch_at_once(&self, request: &Request) -> Result<Bytes, ObjectError> {
+    /// With an `alarm`, it gives its `turn` away once it is failing, so that it holds up no read of another object.
+    async fn fetch(
+        &self,
+        request: &Request,
+        mut turn: Option<SemaphorePermit<'_>>,
+        alarm: Option<&Alarm>,
+    ) -> Result<Bytes, ObjectError> {
         let name = self.name_of(request.object);
         let range = blocks::stored_bytes(request.blocks.start)..blocks::stored_bytes(request.blocks.end);
+        let mut on_failing = || {
+            if let Some(alarm) = alarm {
+                _ = alarm.try_send(request.object);
+                drop(turn.take());
+            }
+        };
         for _ in 0..TRIES_FOR_SOUND_BYTES {
-            match self.insist("read from", range.end - range.start, || self.objects.get(&name, range.clone())).await {
+            let get = || self.objects.get(&name, range.clone());
+            let answer = self.insist_and_tell("read from", range.end - range.start, get, &mut on_failing).await;
+            self.trials.note_success();
+            match answer {
                 Some(stored) if request.is_met_by(&stored) || planted("bucket-skips-checksum") => return Ok(stored),
                 Some(_) => reached("bucket-gave-damaged-bytes"),
                 None => {

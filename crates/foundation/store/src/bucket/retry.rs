@@ -6,17 +6,18 @@ use std::time::Duration;
 
 use futures::FutureExt;
 use futures::future::LocalBoxFuture;
-use tokio::sync::Notify;
-use weir_runtime::faults::reached;
+use weir_runtime::faults::{planted, reached};
 use weir_runtime::{Backoff, Moment};
 
 use super::{Bucket, ObjectError};
 
 /// How long a small request may take. It doubles with each that runs out, so a slow link is only slow.
-/// Past [`MOST_PATIENCE`] the end of an outage would be missed for too long, so a [`Straggler`] takes over.
+/// Past [`MOST_PATIENCE`] a [`Straggler`] takes over.
 pub const LEAST_PATIENCE: Duration = Duration::from_secs(5);
 const MOST_DOUBLINGS: u32 = 4;
 pub const MOST_PATIENCE: Duration = LEAST_PATIENCE.saturating_mul(1 << MOST_DOUBLINGS);
+/// A request that was sent during an outage may never be answered. So another is sent beside it this often.
+const HEDGE_PERIOD: Duration = Duration::from_secs(15);
 const BYTES_PER_SECOND_OF_PATIENCE: u64 = 2 << 20;
 pub const RETRIES: Backoff = Backoff::new(Duration::from_millis(50), Duration::from_secs(4));
 /// Buckets refuse a request now and then, which is nobody's business.
@@ -57,10 +58,6 @@ impl<'a, T> Straggler<'a, T> {
 }
 
 impl Bucket {
-    pub(crate) fn is_failing(&self) -> bool {
-        self.troubles.failing().is_some()
-    }
-
     /// Repeats `request`, which moves about `bytes`, until it succeeds.
     pub(super) async fn insist<T, Request: Future<Output = Result<T, ObjectError>>>(
         &self,
@@ -68,12 +65,23 @@ impl Bucket {
         bytes: u64,
         request: impl Fn() -> Request,
     ) -> T {
-        let least = LEAST_PATIENCE + Duration::from_secs(bytes / BYTES_PER_SECOND_OF_PATIENCE);
+        self.insist_and_tell(verb, bytes, request, || {}).await
+    }
+
+    /// The same, and calls `on_failing` at each failure once there have been more than a sound bucket has.
+    pub(super) async fn insist_and_tell<T, Request: Future<Output = Result<T, ObjectError>>>(
+        &self,
+        verb: &str,
+        bytes: u64,
+        request: impl Fn() -> Request,
+        mut on_failing: impl FnMut(),
+    ) -> T {
+        let least = LEAST_PATIENCE + time_for(bytes);
         let (mut retries, mut failures, mut doublings, mut _told) = (RETRIES, 0u32, 0, None);
         let mut straggler = Straggler::default();
         loop {
             let (began, patience) = (self.host.now(), least * (1 << doublings));
-            let error = match self.attempt(verb, patience, request().boxed_local(), &mut straggler).await {
+            let error = match self.attempt(verb, bytes, patience, || request().boxed_local(), &mut straggler).await {
                 Ok(value) => return value,
                 Err(error) => error,
             };
@@ -86,6 +94,7 @@ impl Bucket {
                     tracing::warn!("{error}");
                 }
                 _told = Some(self.troubles.note_failing(error));
+                on_failing();
             }
             // Workers that were throttled together should not come back together.
             let pause = retries.next_pause();
@@ -96,31 +105,48 @@ impl Bucket {
     pub(super) async fn attempt<'a, T>(
         &self,
         verb: &str,
+        bytes: u64,
         patience: Duration,
-        mut request: Attempt<'a, T>,
+        request: impl Fn() -> Attempt<'a, T>,
         straggler: &mut Straggler<'a, T>,
     ) -> Result<T, ObjectError> {
-        let either = async {
-            tokio::select! {
-                biased;
-                outcome = &mut request => outcome,
-                outcome = straggler.outcome() => outcome,
+        let (mut first, period) = (request(), HEDGE_PERIOD + time_for(bytes));
+        let hedges = async {
+            self.host.sleep(period).await;
+            loop {
+                reached("bucket-request-is-hedged");
+                let next = self.host.sleep(period);
+                if let Ok(Ok(value)) = self.host.timeout(period, request()).await {
+                    return value;
+                }
+                next.await;
             }
         };
-        let outcome = self.host.timeout(patience, either).await.unwrap_or_else(|_| {
-            straggler.offer(request, patience, self.host.now());
+        let any = async {
+            tokio::select! {
+                biased;
+                outcome = &mut first => outcome,
+                outcome = straggler.outcome() => outcome,
+                value = hedges, if !planted("bucket-waits-for-one-request") => Ok(value),
+            }
+        };
+        let outcome = self.host.timeout(patience, any).await.unwrap_or_else(|_| {
+            straggler.offer(first, patience, self.host.now());
             Err(ObjectError(format!("no answer in {} s", patience.as_secs())))
         });
         outcome.map_err(|cause| ObjectError(format!("cannot {verb} {}: {cause}", self.objects.location())))
     }
 }
 
-/// What a process has to tell of its bucket.
+fn time_for(bytes: u64) -> Duration {
+    Duration::from_secs(bytes / BYTES_PER_SECOND_OF_PATIENCE)
+}
+
+/// What a process has to tell of its bucket. It is only for people: no request is steered by another's trouble here.
 #[derive(Default)]
 pub struct Troubles {
     /// The latest errors of the requests that are still being tried.
     failing: RefCell<Vec<Weak<ObjectError>>>,
-    failed: Notify,
     loss: RefCell<Option<(Moment, String)>>,
 }
 
@@ -130,13 +156,8 @@ impl Troubles {
         loss.or_else(|| self.failing().map(|error| error.to_string()))
     }
 
-    pub fn failing(&self) -> Option<Rc<ObjectError>> {
+    fn failing(&self) -> Option<Rc<ObjectError>> {
         self.failing.borrow().iter().find_map(Weak::upgrade)
-    }
-
-    /// Waits until a request has failed so often that it is told.
-    pub async fn until_failing(&self) {
-        self.failed.notified().await;
     }
 
     pub fn note_loss(&self, now: Moment, loss: String) {
@@ -148,7 +169,6 @@ impl Troubles {
         let (error, mut failing) = (Rc::new(error), self.failing.borrow_mut());
         failing.retain(|other| other.strong_count() > 0);
         failing.push(Rc::downgrade(&error));
-        self.failed.notify_waiters();
         error
     }
 }

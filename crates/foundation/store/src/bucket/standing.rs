@@ -11,7 +11,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use futures::FutureExt;
 use futures::future::{LocalBoxFuture, OptionFuture};
-use tokio::sync::watch;
+use tokio::sync::{Notify, watch};
 use weir_catalog::extents::{LastObject, Span};
 use weir_runtime::faults::reached;
 use weir_runtime::{Backoff, Task};
@@ -32,7 +32,7 @@ const GLANCE: Duration = Duration::from_secs(1);
 pub enum Haste {
     /// A checkpoint. See [`Bucket::set_patience`].
     Epoch,
-    /// Nobody. The write goes elsewhere only once the bucket is failing.
+    /// Nobody. The write goes elsewhere only once writes are failing.
     Background,
 }
 
@@ -60,6 +60,14 @@ pub(super) struct Standing {
     /// Whether the last write came late, or requests have been failing since.
     was_late: Cell<bool>,
     reader: RefCell<Option<Reader>>,
+    write_has_failed: Notify,
+}
+
+impl Standing {
+    /// For an upload, or for the listing without which there is none.
+    pub fn note_failing_write(&self) {
+        self.write_has_failed.notify_waiters();
+    }
 }
 
 type Upload = LocalBoxFuture<'static, Option<Written>>;
@@ -88,7 +96,7 @@ impl Bucket {
             tokio::select! {
                 biased;
                 () = late, if haste == Haste::Epoch => {}
-                () = self.troubles.until_failing() => self.standing.was_late.set(true),
+                () = self.standing.write_has_failed.notified() => self.standing.was_late.set(true),
             }
         };
         let mut late = pin!(late);
@@ -190,7 +198,8 @@ impl Bucket {
     async fn passes(&self) -> bool {
         let is_first_look = matches!(self.verdict(), Verdict::Unknown);
         let after = self.name_of(self.meta.query(LastObject).await);
-        let names = self.insist("list", 0, || self.objects.list(&self.folder, Some(&after), PAGE)).await;
+        let list = || self.objects.list(&self.folder, Some(&after), PAGE);
+        let names = self.insist_and_tell("list", 0, list, || self.standing.note_failing_write()).await;
         if let Err(sign) = self.check_none_newer(&names).await {
             self.troubles.note_loss(self.host.now(), sign.0.clone());
             self.standing.verdict.send_replace(Verdict::Newer(sign));

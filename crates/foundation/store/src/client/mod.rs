@@ -105,7 +105,8 @@ impl Store {
     pub async fn read_many(&self, spans: &[Span]) -> Result<Vec<Bytes>, ReadError> {
         let _pending = self.tally.begin();
         let outcome = self.read_through_cache(spans).await;
-        self.tally.reads.update(|count| count + 1);
+        // A caller that keeps asking a bucket in vain is stuck, and not slow.
+        self.tally.reads.update(|count| count + u64::from(!matches!(outcome, Err(ReadError::Offloaded { .. }))));
         outcome
     }
 

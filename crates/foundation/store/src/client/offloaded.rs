@@ -11,6 +11,7 @@ use weir_catalog::settings::{ReadSettings, Settings};
 use weir_runtime::faults::reached;
 
 use super::{ReadError, Store, reader};
+use crate::bucket::Troubles;
 use crate::{Bucket, ObjectError, ObjectReader, Objects};
 
 type Open = dyn Fn(&Settings) -> Option<Rc<dyn Objects>>;
@@ -21,18 +22,21 @@ pub(super) struct BucketAccess {
     open: Option<Box<Open>>,
     /// The one that was last used, with the job's settings of that time.
     latest: RefCell<Option<(String, Bucket)>>,
+    /// Those of all the buckets that it has opened.
+    troubles: Rc<Troubles>,
 }
 
 impl Store {
     /// Lets it read and move offloaded extents. `open` gives the bucket that some settings name, if they name one.
     pub fn with_bucket(self, open: impl Fn(&Settings) -> Option<Rc<dyn Objects>> + 'static) -> Store {
-        Store { bucket: Some(Rc::new(BucketAccess { open: Some(Box::new(open)), latest: RefCell::default() })), ..self }
+        let (latest, troubles) = Default::default();
+        Store { bucket: Some(Rc::new(BucketAccess { open: Some(Box::new(open)), latest, troubles })), ..self }
     }
 
     /// The same for a process that has one `bucket` for as long as it runs.
     pub fn with_own_bucket(self, bucket: Bucket) -> Store {
-        let latest = RefCell::new(Some((String::new(), bucket)));
-        Store { bucket: Some(Rc::new(BucketAccess { open: None, latest })), ..self }
+        let (troubles, latest) = (bucket.troubles.clone(), RefCell::new(Some((String::new(), bucket))));
+        Store { bucket: Some(Rc::new(BucketAccess { open: None, latest, troubles })), ..self }
     }
 
     /// Fails unless this process finds the end of each of `spans` that is in an object. It asks the bucket itself, and
@@ -47,12 +51,21 @@ impl Store {
     }
 
     /// Whether some read of an offloaded extent is being tried again, because the bucket is silent or refuses it.
-    pub fn is_bucket_failing(&self) -> bool {
+    pub fn has_failing_read(&self) -> bool {
         !weir_runtime::faults::planted("silent-bucket-passes-for-slow-stores")
-            && self
-                .bucket
-                .as_ref()
-                .is_some_and(|it| it.latest.borrow().as_ref().is_some_and(|(_, bucket)| bucket.is_failing()))
+            && self.latest_bucket().is_some_and(|bucket| bucket.trials.are_under_way())
+    }
+
+    /// Whether such a read fails for want of the bucket itself, and not just of its object.
+    pub fn lacks_bucket(&self) -> bool {
+        let blames_bucket = weir_runtime::faults::planted("broker-blames-itself-for-an-object");
+        self.latest_bucket()
+            .is_some_and(|it| it.trials.is_bucket_in_doubt() || blames_bucket && it.trials.are_under_way())
+    }
+
+    /// What is amiss with this process's requests to the bucket, if anything.
+    pub fn bucket_problem(&self) -> Option<String> {
+        self.bucket.as_ref()?.troubles.current(self.host.now())
     }
 
     /// Has its writes to the bucket that the settings now name wait for `reader`. See [`Bucket::set_reader`].
@@ -66,13 +79,10 @@ impl Store {
     }
 
     pub(crate) fn open_bucket(&self, settings: &Settings) -> Option<Bucket> {
-        let objects = self.bucket.as_ref()?.open.as_ref()?(settings)?;
-        Some(Bucket::new(
-            self.host.clone(),
-            self.meta.clone(),
-            Store { bucket: None, caching: None, ..self.clone() },
-            objects,
-        ))
+        let (access, store) = (self.bucket.as_ref()?, Store { bucket: None, caching: None, ..self.clone() });
+        let mut bucket = Bucket::new(self.host.clone(), self.meta.clone(), store, access.open.as_ref()?(settings)?);
+        bucket.troubles = access.troubles.clone();
+        Some(bucket)
     }
 
     /// Reads each span from where its extent is. That may change meanwhile, but only from the stores to the bucket.
@@ -132,6 +142,10 @@ impl Store {
                 *latest = self.open_bucket(&settings).map(|bucket| (settings.job, bucket));
             }
         }
-        access.latest.borrow().as_ref().map(|(_, bucket)| bucket.clone())
+        self.latest_bucket()
+    }
+
+    pub(super) fn latest_bucket(&self) -> Option<Bucket> {
+        self.bucket.as_ref()?.latest.borrow().as_ref().map(|(_, bucket)| bucket.clone())
     }
 }
