@@ -8,11 +8,13 @@ use std::time::Duration;
 
 use weir_catalog::job::{Epoch, WriteDiary};
 use weir_meta::{ClockSetting, Voters};
+use weir_runtime::faults::planted;
 
 use super::Leading;
 use super::commit::Committer;
 use super::machine::Coordinator;
 use crate::Environment;
+use crate::checkpoint::Offsets;
 
 const SHORTEST_PERIOD: Duration = Duration::from_millis(500);
 const LONGEST_PERIOD: Duration = Duration::from_secs(5);
@@ -98,12 +100,41 @@ async fn keep_marking(Environment { host, .. }: &Environment, committer: &Commit
             host.sleep(SHORTEST_PERIOD).await;
             continue;
         }
-        match committer.inputs.ends(&known).await {
+        let is_overtaken = Cell::new(false);
+        // The coordinator alone may be unable to reach a broker. The workers' word shows whether the log answers.
+        let standing_in = async {
+            loop {
+                host.sleep(period).await;
+                let asked_at = host.now();
+                if with(leading, |machine| machine.are_workers_answered())
+                    && let Some(ends) = ends_by_the_catalog(committer, &known).await
+                {
+                    is_overtaken.set(true);
+                    with(leading, |machine| machine.mark(asked_at, ends, period));
+                }
+            }
+        };
+        let outcome = tokio::select! {
+            biased;
+            outcome = committer.inputs.ends(&known) => outcome,
+            never = standing_in, if !planted("only-brokers-say-where-input-ends") => never,
+        };
+        match outcome {
+            Ok(_) if is_overtaken.get() => {}
             Ok(ends) => with(leading, |machine| machine.mark(asked_at, ends, period)),
             Err(error) => tracing::debug!("the sources do not say where they end: {error:#}"),
         }
         host.sleep_until(asked_at + period).await;
     }
+}
+
+/// Where the sources end, if all of them are topics of Weir's own log.
+async fn ends_by_the_catalog(committer: &Committer, known: &Offsets) -> Option<Offsets> {
+    let mut ends = Offsets::new();
+    for (name, source) in committer.job.sources.iter().filter(|(name, _)| known.contains_key(*name)) {
+        ends.insert(name.clone(), source.edition().await?.ends);
+    }
+    Some(ends)
 }
 
 fn with<T>(leading: &Leading, act: impl FnOnce(&mut Coordinator) -> T) -> T {

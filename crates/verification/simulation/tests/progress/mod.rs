@@ -661,6 +661,29 @@ fn the_job_creeps_on_while_all_disks_are_very_slow() {
 }
 
 #[test]
+fn the_lag_is_right_while_the_coordinator_alone_cannot_reach_a_broker() {
+    let story = async |simulation: Simulation| {
+        let trial = start(&simulation, 5, 1, SECOND).await;
+        let cluster = &trial.cluster;
+        let broker = leading_broker(&simulation, cluster).await;
+        let asker = &cluster.machines[4];
+        for other in &cluster.machines[..4] {
+            other.process("coordinator").stop();
+        }
+        simulation.sleep(SECOND * 20).await;
+        assert_eq!(coordinator(&simulation, cluster).await.name(), asker.name());
+        simulation.block_port(asker, &broker, Cluster::KAFKA_PORT);
+        for _ in 0..4 {
+            simulation.sleep(SECOND * 10).await;
+            let lag = cluster.report().await.unwrap().lag.now;
+            assert!(lag < SECOND * 5, "the lag is said to be {lag:?}");
+        }
+    };
+    check_seeds(0..3, story);
+    PlantedBug::new("only-brokers-say-where-input-ends", "is said to be").assert_caught(0..3, story);
+}
+
+#[test]
 fn a_bucket_that_refuses_deletes_excuses_no_machine() {
     check_seeds(0..4, async |simulation| {
         let trial = start_with_bucket(&simulation).await;

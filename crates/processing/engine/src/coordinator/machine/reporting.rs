@@ -45,6 +45,11 @@ impl Coordinator {
         self.report.recoveries = recoveries.split_off(recoveries.len().saturating_sub(KEPT_RECOVERIES));
     }
 
+    /// Whether workers are reading, and none waits for a partition's server.
+    pub fn are_workers_answered(&self) -> bool {
+        matches!(&self.phase, Phase::Running(run) if run.activities.iter().all(|it| it.headway.unanswered.is_empty()))
+    }
+
     /// Notes where the sources ended, having been asked `at` that moment.
     pub fn mark(&mut self, at: Moment, ends: Offsets, period: Duration) {
         self.freshness.mark(self.wall_clock_ms(at), ends, period);
