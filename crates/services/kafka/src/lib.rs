@@ -29,7 +29,7 @@ pub use batch::{
 };
 pub use client::{Client, Metadata, TopicId};
 pub use connection::{Connection, Versioned};
-pub use consumer::{Consumer, ConsumerSettings, Fetched, Fingerprint, HINDERED_TAG, Testimony};
+pub use consumer::{Consumer, ConsumerSettings, Fetched, Fingerprint, HINDERED_TAG, NO_BUCKET_TAG, Testimony};
 pub use deployment::tell_deployment;
 pub use error::Error;
 pub use kafka_protocol::ResponseError as ErrorCode;

@@ -2,6 +2,7 @@
 
 use std::cell::{Cell, RefCell};
 use std::collections::BTreeMap;
+use std::convert::Infallible;
 use std::ops::Range;
 use std::rc::Rc;
 use std::time::Duration;
@@ -35,7 +36,12 @@ pub struct SimulatedBucket {
     refusals: Rc<Cell<u32>>,
     /// The machine that does not reach it.
     cut_off: Rc<RefCell<Option<String>>>,
+    /// Whether that machine is refused, in place of getting no answer.
+    refuses_cut_off: Rc<Cell<bool>>,
     refuses_deletes: Rc<Cell<bool>>,
+    refuses_writes: Rc<Cell<bool>>,
+    /// The objects that it has, and fails to read.
+    unreadable: Rc<RefCell<Vec<ExtentId>>>,
     denies_objects: Rc<Cell<bool>>,
     hidden: Rc<Cell<Option<ExtentId>>>,
     /// What reads of that one get.
@@ -90,7 +96,10 @@ impl SimulatedBucket {
             is_away,
             refusals: Rc::default(),
             cut_off: Rc::default(),
+            refuses_cut_off: Rc::default(),
             refuses_deletes: Rc::default(),
+            refuses_writes: Rc::default(),
+            unreadable: Rc::default(),
             denies_objects,
             hidden: Rc::default(),
             disguise: Rc::default(),
@@ -120,6 +129,23 @@ impl SimulatedBucket {
     /// Has it answer no request from `machine`.
     pub fn cut_off(&self, machine: Option<&Machine>) {
         self.cut_off.replace(machine.map(|it| it.name().to_owned()));
+        self.refuses_cut_off.set(false);
+    }
+
+    /// Has it refuse every request from `machine`, until [`SimulatedBucket::cut_off`] names another or none.
+    pub fn refuse(&self, machine: &Machine) {
+        self.cut_off(Some(machine));
+        self.refuses_cut_off.set(true);
+    }
+
+    /// Makes it refuse every upload, or stop that.
+    pub fn set_refuses_writes(&self, refuses_writes: bool) {
+        self.refuses_writes.set(refuses_writes);
+    }
+
+    /// Makes it fail every read of these `objects`, and of no others.
+    pub fn set_unreadable(&self, objects: Vec<ExtentId>) {
+        self.unreadable.replace(objects);
     }
 
     /// Makes it refuse every delete, or stop that.
@@ -192,6 +218,30 @@ impl SimulatedBucket {
         }
     }
 
+    /// Keeps changing between faults that concern only some requests, for about `spell` each.
+    pub(crate) async fn ail(&self, machines: &[Machine], spell: Duration) -> Infallible {
+        let simulation = &self.simulation;
+        loop {
+            match simulation.number(0..=5) {
+                0 => self.set_refuses_writes(true),
+                1 => self.set_unreadable(Vec::from_iter(self.ids().into_iter().filter(|_| simulation.chance(0.2)))),
+                2 => self.refuse(&simulation.pick(machines)),
+                3 => self.cut_off(Some(&simulation.pick(machines))),
+                4 => self.set_away(true),
+                _ => {}
+            }
+            simulation.sleep(simulation.duration(Duration::ZERO..2 * spell)).await;
+            self.mend();
+        }
+    }
+
+    pub(crate) fn mend(&self) {
+        self.set_refuses_writes(false);
+        self.set_unreadable(Vec::new());
+        self.cut_off(None);
+        self.set_away(false);
+    }
+
     /// Waits until the objects that may be deleted now are gone.
     pub(crate) async fn until_swept(&self, cluster: &Cluster) {
         let dead = cluster.query(DeletableObjects(self.ids())).await;
@@ -203,6 +253,9 @@ impl SimulatedBucket {
     /// Carries out `request` outside the sender's process, so that it may outlive it.
     async fn serve<T: 'static>(&self, request: impl FnOnce(&mut Contents) -> T + 'static) -> Result<T, ObjectError> {
         if self.cut_off.borrow().as_ref().is_some_and(|it| it == self.simulation.current_process().machine().name()) {
+            if self.refuses_cut_off.get() {
+                return Err(ObjectError("connection reset".to_owned()));
+            }
             return std::future::pending().await;
         }
         let (bucket, (sender, reply)) = (self.clone(), oneshot::channel());
@@ -244,7 +297,9 @@ impl Objects for SimulatedBucket {
 
     async fn put(&self, name: &str, pieces: Vec<Bytes>) -> Result<(), ObjectError> {
         let (name, bytes) = (name.to_owned(), Bytes::from(pieces.concat()));
-        if self.loses_state.get() {
+        if self.refuses_writes.get() {
+            return Err(ObjectError("AccessDenied".to_owned()));
+        } else if self.loses_state.get() {
             return Ok(());
         }
         let put = move |contents: &mut Contents| {
@@ -256,7 +311,11 @@ impl Objects for SimulatedBucket {
 
     async fn get(&self, name: &str, range: Range<u64>) -> Result<Option<Bytes>, ObjectError> {
         self.gets.update(|count| count + 1);
-        let is_hidden = self.hidden.get().is_some_and(|object| name.ends_with(&format!("{:016x}", object.0)));
+        let is_named = |object: &ExtentId| name.ends_with(&format!("{:016x}", object.0));
+        if self.unreadable.borrow().iter().any(is_named) {
+            return Err(ObjectError("InternalError".to_owned()));
+        }
+        let is_hidden = self.hidden.get().as_ref().is_some_and(is_named);
         let name = name.to_owned();
         let object = self.serve(move |contents| contents.get(&name).cloned()).await?;
         let object = if is_hidden { self.disguise.borrow().clone() } else { object };
@@ -265,7 +324,8 @@ impl Objects for SimulatedBucket {
         let mut bytes = object[within(range.start)..within(range.end)].to_vec();
         if !bytes.is_empty() && self.has_mishap() {
             // Most objects here are small, and the rest of their block is padding.
-            bytes[self.simulation.number(0..=63) as usize] ^= 1;
+            let place = self.simulation.number(0..=63) as usize % bytes.len();
+            bytes[place] ^= 1;
         }
         Ok(Some(bytes.into()))
     }

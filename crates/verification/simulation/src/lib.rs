@@ -56,7 +56,7 @@ pub use planted::PLANTED_BUGS;
 pub use settings::Administrator;
 pub use shape::Shape;
 pub use trial::{
-    Trial, story, story_with_bucket, story_with_changes, story_with_few_zones, story_with_growth, story_with_import,
-    story_with_import_in_parts, story_with_large_zones, story_with_little_memory, story_with_moving_votes,
-    story_with_next_release, story_with_offloading,
+    Trial, story, story_with_ailing_bucket, story_with_bucket, story_with_changes, story_with_few_zones,
+    story_with_growth, story_with_import, story_with_import_in_parts, story_with_large_zones, story_with_little_memory,
+    story_with_moving_votes, story_with_next_release, story_with_offloading,
 };

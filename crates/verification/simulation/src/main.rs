@@ -7,10 +7,10 @@ use std::sync::atomic::{AtomicUsize, Ordering};
 
 use clap::{Parser, ValueEnum};
 use weir_simulation::{
-    PLANTED_BUGS, story, story_where_features_meet, story_with_backups, story_with_bucket, story_with_changes,
-    story_with_few_zones, story_with_growth, story_with_import, story_with_import_in_parts, story_with_large_zones,
-    story_with_little_memory, story_with_moves, story_with_moving_votes, story_with_next_release,
-    story_with_offloading,
+    PLANTED_BUGS, story, story_where_features_meet, story_with_ailing_bucket, story_with_backups, story_with_bucket,
+    story_with_changes, story_with_few_zones, story_with_growth, story_with_import, story_with_import_in_parts,
+    story_with_large_zones, story_with_little_memory, story_with_moves, story_with_moving_votes,
+    story_with_next_release, story_with_offloading,
 };
 use weir_simulator::{Campaign, Counts, Failure, Simulation, Summary, try_simulate};
 
@@ -90,6 +90,8 @@ enum Story {
     Bucket,
     /// So does the log.
     Offloading,
+    /// That bucket also fails some machines, some objects or all writes.
+    AilingBucket,
     /// Nearly all of the job's state spills.
     LittleMemory,
     /// Instead of a storm, workers go and return at each step of a checkpoint, so keys move all the time.
@@ -115,6 +117,7 @@ impl Story {
             Story::Moves => story_with_moves(simulation).await,
             Story::ImportInParts => story_with_import_in_parts(simulation).await,
             Story::Offloading => story_with_offloading(simulation).await,
+            Story::AilingBucket => story_with_ailing_bucket(simulation).await,
             Story::Bucket => story_with_bucket(simulation).await,
         }
     }

@@ -28,6 +28,8 @@ pub struct Shape {
     pub import_parts: Option<u32>,
     /// Whether snapshots go to a bucket.
     pub has_bucket: bool,
+    /// Whether a storm also makes the bucket fail some machines, some objects or all writes.
+    pub has_ailing_bucket: bool,
     /// Whether settled log does.
     pub offloads_log: bool,
     /// Whether its workers come and go as the plan says, for an [`Operator`](crate::Operator).
@@ -78,6 +80,7 @@ impl Shape {
             job: weir_engine::Settings { workers, ..weir_engine::Settings::default() },
             import_parts: None,
             has_bucket: false,
+            has_ailing_bucket: false,
             offloads_log: false,
             is_changeable: false,
             has_upgrades: false,
@@ -142,6 +145,7 @@ impl Shape {
             job: draw_job(simulation, zones),
             import_parts: None,
             has_bucket: false,
+            has_ailing_bucket: false,
             offloads_log: false,
             is_changeable: false,
             has_upgrades: false,

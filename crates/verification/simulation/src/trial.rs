@@ -51,6 +51,12 @@ pub async fn story_with_bucket(simulation: Simulation) {
     story_of(simulation, shape).await;
 }
 
+/// As [`story`], with snapshots and settled log in a bucket that fails some machines, some objects or all writes.
+pub async fn story_with_ailing_bucket(simulation: Simulation) {
+    let shape = Shape { has_ailing_bucket: true, ..Shape::draw(&simulation).drawing_bucket(&simulation, true) };
+    story_of(simulation, shape.offloading_log()).await;
+}
+
 /// As [`story`] or [`story_with_changes`], with snapshots and settled log in such a bucket.
 pub async fn story_with_offloading(simulation: Simulation) {
     let shape = Shape { is_changeable: simulation.chance(0.3), ..Shape::draw(&simulation) };
@@ -144,12 +150,14 @@ async fn story_of(simulation: Simulation, mut shape: Shape) {
         biased;
         () = storm.rage(duration) => {}
         never = builds::meddle(&simulation, &trial.cluster, duration / 3), if trial.cluster.shape.has_next_release => match never {},
+        never = trial.cluster.bucket.ail(&trial.cluster.machines, duration / 3), if trial.cluster.shape.has_ailing_bucket => match never {},
         Some(never) = add_newcomers => match never {},
         never = keep_growing(&trial, duration), if simulation.chance(0.2) => match never {},
         Some(never) = async { Some(meddle(operator.as_ref()?).await) } => match never {},
         never = administrator.meddle(settings_gap), if operator.is_some() || simulation.chance(0.4) => match never {},
     }
     trial.cluster.bucket.set_mishaps(0.0);
+    trial.cluster.bucket.mend();
     trial.stop_upgrading();
     if trial.cluster.shape.has_next_release {
         simulation.within(EVENTUALLY, "the version to be raised", builds::finish(&simulation, &trial.cluster)).await;

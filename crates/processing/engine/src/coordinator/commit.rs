@@ -210,6 +210,7 @@ impl Committer {
             return Ok(Event::InputGrew(source));
         }
         faults::crash_point("coordinator-before-manifest");
+        self.objects.follow_reads(&manifest);
         let _sign = self.objects.add_sign(&mut manifest);
         self.decide(generation, &manifest).await?;
         faults::crash_point("coordinator-after-decision");

@@ -286,6 +286,7 @@ async fn lead(
                 machine.excuse_everyone();
             }
             machine.can_lend_keys = environment.meta.version() >= ClusterVersion::THIRD;
+            machine.lacks_bucket = !committer.objects.can_be_restored();
             machine.stalls.reaches_no_worker = workers.reaches_none();
             shell.workers.patience.set(machine.patience());
             shell.workers.expected.set(machine.expected_workers());

@@ -10,7 +10,7 @@ use futures::FutureExt;
 use weir_catalog::extents::{ExtentId, Span};
 use weir_catalog::incarnations::{IsSystemHeard, System};
 use weir_health::timeouts::UNANSWERED;
-use weir_runtime::Task;
+use weir_runtime::{Task, faults::planted};
 use weir_store::{Haste, Hold};
 
 use crate::Environment;
@@ -30,12 +30,41 @@ pub(super) struct Objects {
     /// An object that shows a copy of the cluster, or voters with old disks, that the job has gone on.
     sign: Rc<RefCell<Option<Hold>>>,
     signing: RefCell<Option<Task>>,
+    /// Whether the bucket has answered a read since the last checkpoint, and whether a restore has no need of that.
+    has_answered: Rc<Cell<bool>>,
+    is_trusted: Cell<bool>,
+    /// Reads from the bucket when nothing else does.
+    asking: RefCell<Option<Task>>,
 }
 
 impl Objects {
     pub fn new(environment: &Environment) -> Objects {
-        let (known, read_ahead, has_read, sign, signing) = Default::default();
-        Objects { environment: environment.clone(), known, read_ahead, has_read, sign, signing }
+        let (known, read_ahead, has_read, sign, signing, has_answered, asking) = Default::default();
+        let (environment, is_trusted) = (environment.clone(), Cell::new(true));
+        Objects { environment, known, read_ahead, has_read, sign, signing, has_answered, is_trusted, asking }
+    }
+
+    /// Whether workers could be expected to restore the latest checkpoint just now.
+    pub fn can_be_restored(&self) -> bool {
+        self.is_trusted.get() || self.has_answered.get() || planted("job-moves-whatever-the-bucket-does")
+    }
+
+    /// Judges that by the reads of the epoch of `manifest`. If there were none, it asks until the bucket answers.
+    pub fn follow_reads(&self, manifest: &Manifest) {
+        let Some(bucket) = self.environment.bucket.clone() else { return };
+        let mut extents = manifest.state.iter().flat_map(|part| part.extents.keys());
+        let is_trusted = self.has_answered.take() || !extents.any(|extent| extent.is_object());
+        self.is_trusted.set(is_trusted);
+        let mut asking = self.asking.borrow_mut();
+        if is_trusted {
+            asking.take();
+        } else if asking.as_mut().is_none_or(|task| task.now_or_never().is_some()) {
+            let has_answered = self.has_answered.clone();
+            *asking = Some(self.environment.host.spawn(async move {
+                bucket.probe().await;
+                has_answered.set(true);
+            }));
+        }
     }
 
     /// Fails on a sign that the bucket is newer than the catalog, and says whether it has answered.
@@ -66,6 +95,7 @@ impl Objects {
             read_ahead.pop_first();
         }
         self.has_read.set(true);
+        self.has_answered.set(true);
         Ok(())
     }
 
@@ -81,12 +111,14 @@ impl Objects {
         if has_objects {
             sign.take();
         } else if signing.as_mut().is_none_or(|task| task.now_or_never().is_some()) {
+            let has_answered = self.has_answered.clone();
             *signing = Some(self.environment.host.spawn(async move {
                 if let Some(written) =
                     bucket.try_write(&[Bytes::from_static(b"a sample")], Haste::Background, false).await
                     && bucket.check_end(written.span).await.is_ok()
                 {
                     sign.replace(Some(written.hold));
+                    has_answered.set(true);
                 }
             }));
         }

@@ -9,7 +9,7 @@ use futures::stream::FuturesUnordered;
 use serde::{Deserialize, Serialize};
 use weir_catalog::sessions::{ListSessions, Role};
 use weir_health::timeouts::{STALL, UNANSWERED};
-use weir_runtime::rpc;
+use weir_runtime::{faults::planted, rpc};
 
 use crate::Environment;
 use crate::dataflow::Outline;
@@ -20,7 +20,7 @@ const MOST_ASKED: usize = 5;
 /// What another machine must be able to do.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub(crate) struct Probe {
-    /// The time for a small write to the stores, and to the bucket. The sources and the sinks must answer too.
+    /// The time for a small write to the stores, and a read from the bucket. The sources and the sinks must answer too.
     pub limit: Duration,
 }
 
@@ -54,17 +54,22 @@ impl Probe {
     pub(super) async fn passes_here(self, environment: &Environment, job: &Outline) -> bool {
         let Environment { host, store, bucket, .. } = environment;
         let work = async {
-            // Nothing may be written to a bucket that has got further than the catalog.
+            // No machine would fare better with a bucket that has got further than the catalog.
             environment.check_bucket().await?;
             try_join_all(job.sources.values().map(|source| source.identity())).await?;
             try_join_all(job.sinks.values().map(|sink| sink.check())).await?;
             loop {
                 let began = host.now();
                 store.probe().await;
+                let mut took = host.now() - began;
+                // The job does without a bucket that takes no writes, so that is no excuse for a wait.
                 if let Some(bucket) = bucket {
-                    bucket.write_parts(&[weir_store::PROBE.into()]).await;
+                    took += bucket.probe().await;
+                    if planted("probe-writes-to-the-bucket") {
+                        bucket.write_parts(&[]).await;
+                    }
                 }
-                if host.now() - began <= self.limit {
+                if took <= self.limit {
                     return anyhow::Ok(());
                 }
             }

@@ -3,7 +3,7 @@
 use std::cell::{Cell, RefCell, RefMut};
 use std::time::Duration;
 
-use weir_runtime::{Host, Moment};
+use weir_runtime::{Host, Moment, faults::planted};
 
 use super::outages::Outages;
 use crate::LeaderEpoch;
@@ -43,6 +43,8 @@ struct Known {
     confirmed: Cell<Option<(End, Moment)>>,
     /// Whether its leader could not be confirmed. Only an answer ends that, so that there is news to wake a reader with.
     is_doubted: Cell<bool>,
+    /// Whether its leader has said that it cannot reach the next records' bucket. Its other answers then count for nothing.
+    lacks_bucket: Cell<bool>,
     outages: RefCell<Outages>,
 }
 
@@ -54,6 +56,7 @@ impl Ends {
 
     pub fn hear(&self, index: usize, end: End, asked_at: Moment) {
         let known = &self.partitions[index];
+        known.lacks_bucket.set(false);
         self.note_answer(index);
         let before = known.heard.replace(Some((end, asked_at)));
         known.has_grown.set(before.is_some_and(|(before, _)| before.epoch == end.epoch && before.offset < end.offset));
@@ -64,7 +67,14 @@ impl Ends {
 
     /// Notes that a partition's leader answers, if only to a greeting. Its fetches may then just be slow.
     pub fn note_answer(&self, index: usize) {
-        self.partitions[index].came.set(Some((self.host.now(), self.taken.get())));
+        if !self.partitions[index].lacks_bucket.get() {
+            self.partitions[index].came.set(Some((self.host.now(), self.taken.get())));
+        }
+    }
+
+    /// Notes that a partition's leader cannot get at its records. If it `lacks_bucket`, another broker may.
+    pub fn note_storage_error(&self, index: usize, lacks_bucket: bool) {
+        self.partitions[index].lacks_bucket.set(lacks_bucket && !planted("storage-error-counts-as-an-answer"));
     }
 
     /// What was last heard of each partition, however long ago.

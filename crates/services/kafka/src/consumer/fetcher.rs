@@ -25,7 +25,7 @@ use crate::client::{RETRY_PAUSE, by_topic};
 use crate::routing::{DueAt, Lanes, route};
 use crate::{
     Batch, BatchError, COLUMNS_TAG, Client, Connection, Error, ErrorCode, HINDERED_TAG, LeaderEpoch, Metadata,
-    ORIGIN_TAG, TopicPartition, Versioned,
+    NO_BUCKET_TAG, ORIGIN_TAG, TopicPartition, Versioned,
 };
 
 /// The first version of a fetch that names topics by their ids.
@@ -387,11 +387,15 @@ impl Fetcher {
         let mut outcome = Error::check(response.error_code, "a fetch");
         let (mut stretches, mut seen) = (Vec::new(), Vec::new());
         let is_hindered = response.unknown_tagged_fields.contains_key(&HINDERED_TAG);
+        let lacks_bucket = response.unknown_tagged_fields.contains_key(&NO_BUCKET_TAG);
         for topic in response.responses {
             let by_id = self.settings.topic_ids.iter().find(|(_, id)| **id == topic.topic_id);
             let name = by_id.map_or(topic.topic.as_str(), |(name, _)| name);
             for data in topic.partitions {
                 let Some(&index) = indexes.get(&(name, data.partition_index)) else { continue };
+                if data.error_code == ErrorCode::KafkaStorageError.code() {
+                    self.ends.note_storage_error(index, lacks_bucket);
+                }
                 let is_beyond_cursor = self.is_rereading(index) && unproven.contains_key(&index);
                 let data = match self.prove(index, data, unproven) {
                     Ok(Some(data)) if is_beyond_cursor => data.with_records(None),

@@ -21,7 +21,7 @@ use self::ends::Ends;
 use self::fetcher::Fetcher;
 pub use self::fingerprints::Fingerprint;
 use self::fingerprints::Fingerprints;
-pub use self::outages::HINDERED_TAG;
+pub use self::outages::{HINDERED_TAG, NO_BUCKET_TAG};
 pub use self::witness::Testimony;
 use self::witness::Witness;
 use crate::{Batch, Client, Error, TopicId, TopicPartition};

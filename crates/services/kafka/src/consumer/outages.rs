@@ -8,6 +8,8 @@ use weir_runtime::{Address, Moment};
 
 /// With this tagged field, the answer to a fetch says that its broker refuses writes or keeps them waiting.
 pub const HINDERED_TAG: i32 = 0x5748;
+/// The field of a fetch's response with which a broker of Weir says that it can read nothing from its bucket.
+pub const NO_BUCKET_TAG: i32 = 0x5742;
 /// A shorter gap in a leader's answers makes no producer back off for long.
 const OUTAGE: Duration = Duration::from_secs(5);
 

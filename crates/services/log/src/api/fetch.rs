@@ -61,6 +61,9 @@ pub(super) async fn fetch(
     if literacy != Literacy::Kafka && broker.hinders_producers() {
         response.unknown_tagged_fields.insert(HINDERED_TAG, Default::default());
     }
+    if literacy != Literacy::Kafka && broker.store.lacks_bucket() {
+        response.unknown_tagged_fields.insert(weir_kafka::NO_BUCKET_TAG, Default::default());
+    }
     if guest.habits.rewinds_on_empty_batch(version) && cut_after_empty_batches(&mut response) {
         // It stays where it is until a record follows, and asks again at once.
         broker.host.sleep(POLL_INTERVAL).await;

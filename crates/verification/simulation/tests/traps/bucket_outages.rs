@@ -11,7 +11,7 @@ use weir_simulator::{Simulation, check_seeds};
 
 use super::{MINUTE, SECOND, conclude, processes, running};
 
-async fn start(simulation: &Simulation, least_object_bytes: u64) -> Trial {
+pub(super) async fn start(simulation: &Simulation, least_object_bytes: u64) -> Trial {
     let mut shape = Shape { has_bucket: true, ..Shape::usual(3) };
     (shape.job.interval, shape.job.ledger_files) = (SECOND, LedgerFiles::Merged);
     let trial = Trial::start(simulation, shape).await;
@@ -22,7 +22,7 @@ async fn start(simulation: &Simulation, least_object_bytes: u64) -> Trial {
 }
 
 /// The longest time without a new checkpoint, during the next `time`.
-async fn longest_gap(simulation: &Simulation, trial: &Trial, time: Duration) -> Duration {
+pub(super) async fn longest_gap(simulation: &Simulation, trial: &Trial, time: Duration) -> Duration {
     let (mut since, mut latest) = (simulation.elapsed(), trial.cluster.query(LatestCheckpoint).await);
     let (end, mut longest) = (since + time, Duration::ZERO);
     while simulation.elapsed() < end {

@@ -3,6 +3,7 @@
 //! `journal/traps.md` lists them. Each story ends with [`Trial::finish`], which checks every epoch against the oracle.
 
 mod bucket;
+mod bucket_ailments;
 mod bucket_copies;
 mod bucket_incarnations;
 mod bucket_outages;

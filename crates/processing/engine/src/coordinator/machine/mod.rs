@@ -60,6 +60,8 @@ pub(super) struct Coordinator {
     pub can_overlap: bool,
     /// Whether the cluster's version lets a worker own several ranges.
     pub can_lend_keys: bool,
+    /// Whether a new generation would wait for the bucket. None is then begun by choice.
+    pub lacks_bucket: bool,
     roster: Roster,
     phase: Phase,
     /// That of the plan.
@@ -191,6 +193,7 @@ impl Coordinator {
             parts,
             can_overlap: false,
             can_lend_keys: false,
+            lacks_bucket: false,
             phase: Phase::Preparing { recovered: None, not_before: now },
             revision: assignment.revision,
             switch: None,

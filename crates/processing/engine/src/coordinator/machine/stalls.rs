@@ -140,8 +140,9 @@ impl Coordinator {
         );
         stalls.steps = steps;
 
-        // A worker may be as slow as it likes while output is on time.
-        let limit = if lag.now > interval * 3 / 2 + LOOK { doubled(GRACE, stalls.doublings) } else { Duration::MAX };
+        // A worker may be as slow as it likes while output is on time, or no other could restore its keys.
+        let is_late = lag.now > interval * 3 / 2 + LOOK && !self.lacks_bucket;
+        let limit = if is_late { doubled(GRACE, stalls.doublings) } else { Duration::MAX };
         let starved =
             loads::starved(&run.histories).filter(|it| it.is_machines_fault || !self.blame.sidelining.excuses(now));
         waits.extend(starved.map(|it| ((Work::Computing, run.link([it.worker; 2])), (limit, false))));

@@ -2,6 +2,7 @@
 //!
 //! One that is silent or cut off will let no commit through, so the job recovers at once. One that is only slow is left
 //! just after a commit, as a planned change, and only if lag is at risk. If that commit is overdue, the job recovers.
+//! But while the bucket cannot be read, late commits are better than a recovery, which would have to wait for it.
 
 use std::collections::BTreeSet;
 
@@ -22,7 +23,7 @@ pub(in crate::coordinator) struct Slow {
 impl Coordinator {
     /// Ends a generation that runs on a suspect, unless its next commit is worth waiting for.
     pub(super) fn leave_suspects(&mut self, now: Moment) {
-        let may_wait = self.commit_due().is_some_and(|due| now < due);
+        let may_wait = self.commit_due().is_some_and(|due| now < due || self.lacks_bucket);
         let is_borne = |member: &&Member| may_wait && self.slow.machines.contains(&member.node.machine);
         let Some(Member { node, .. }) = self.needless_suspects().find(|member| !is_borne(member)) else { return };
         faults::reached("job-leaves-a-suspect");
@@ -33,7 +34,8 @@ impl Coordinator {
     /// When a generation that runs on a slow machine is given up, unless it commits first.
     pub(super) fn suspects_due(&self) -> Option<Moment> {
         let is_slow = |member: &Member| self.slow.machines.contains(&member.node.machine);
-        self.commit_due().filter(|_| !self.slow.machines.is_empty() && self.needless_suspects().any(is_slow))
+        let can_leave = !self.lacks_bucket && !self.slow.machines.is_empty();
+        self.commit_due().filter(|_| can_leave && self.needless_suspects().any(is_slow))
     }
 
     fn commit_due(&self) -> Option<Moment> {
@@ -43,7 +45,7 @@ impl Coordinator {
 
     /// Begins a new generation if there are better workers for it. Just after a commit, it has least to do twice.
     pub(super) fn move_after_commit(&mut self, now: Moment) {
-        let Phase::Running(run) = &self.phase else { return };
+        let (Phase::Running(run), false) = (&self.phase, self.lacks_bucket) else { return };
         let slow = self.needless_suspects().next().map(|member| member.node.machine.clone());
         let is_at_risk = self.timeliness.is_at_risk();
         if is_at_risk && self.slow.has_own {
