@@ -167,7 +167,7 @@ async fn log(host: Host, meta: Meta, config: &Config) -> Result<()> {
     let store = Store::new(host.clone(), meta.clone()).with_bucket(weir::S3Objects::of_cluster);
     let _witnessing = host.spawn(weir_cluster::database::keep_witnessing(host.clone(), meta.clone()));
     weir_cluster::first_word::wait(&host, &meta).await;
-    let _publishing = host.spawn(publish_metrics(settings.metrics.registry()));
+    let _publishing = host.spawn(publish_metrics(settings.metrics.registry(), store.clone()));
     let Err(error) = weir_log::serve(host, meta, store, settings).await;
     Err(error).with_context(|| format!("cannot listen on {address}: stop what uses that port, or change `ports.kafka`"))
 }
@@ -186,7 +186,7 @@ async fn ledger(host: Host, meta: Meta, _: &Config) -> Result<()> {
         ..settings
     };
     let store = Store::new(host.clone(), meta.clone()).with_bucket(weir::S3Objects::of_cluster).with_cache(capacity);
-    let _publishing = host.spawn(publish_metrics(settings.metrics.registry()));
+    let _publishing = host.spawn(publish_metrics(settings.metrics.registry(), store.clone()));
     let Err(error) = weir_sql::serve(host, meta, store, settings).await;
     Err(error).with_context(advice)
 }

@@ -235,6 +235,25 @@ fn status_shows_an_outage_of_the_bucket_though_no_job_runs() {
     }
 }
 
+#[test]
+fn status_shows_a_bucket_that_refuses_only_writes_though_no_job_runs() {
+    let server = S3Server::start();
+    // The server cannot make a folder where a file is, and still answers reads and listings.
+    let obstacle = server.bucket_folder().join("some");
+    std::fs::write(&obstacle, "").unwrap();
+    let settings = Settings { recode_interval: Duration::from_secs(1), ..Settings::default() };
+    let layout =
+        Layout { machines: 1, workers: 0, connections: connections(&server.section()), settings, ..Layout::default() };
+    let cluster = LocalCluster::create_temporary(WEIR, &layout).unwrap();
+    cluster.up().unwrap();
+    with_client(&cluster, async |client| client.create_topic(TOPIC, 1).await.unwrap());
+    send(&cluster, 0..5000);
+    await_problem(&cluster, "The bucket fails on m1: cannot write to s3://snapshots/some/job");
+    std::fs::remove_file(obstacle).unwrap();
+    let is_mended = |status: &Status| !status.problems.iter().any(|problem| problem.contains("bucket"));
+    cluster.wait_until("the bucket to work", PATIENCE, is_mended).unwrap();
+}
+
 /// The cluster has no job, so all that is in the bucket is log, and a broker sweeps.
 #[test]
 fn settled_log_moves_to_the_bucket_and_is_read_followed_and_deleted_there() {

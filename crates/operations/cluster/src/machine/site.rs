@@ -189,7 +189,7 @@ impl Site {
             is_copying: uncopied.is_none(),
             warnings: uncopied.into_iter().flatten().chain(refusal).chain(ending).collect(),
             restart_hindrance: self.restart_hindrance.borrow().clone(),
-            bucket_problem: self.bucket_problem.borrow().clone(),
+            bucket_problem: self.bucket_problem.borrow().clone().or_else(|| self.tallies.bucket_problem()),
         }
     }
 

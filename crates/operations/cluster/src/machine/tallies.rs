@@ -1,4 +1,4 @@
-//! How the broker and the ledger node give their metrics to the supervisor, which serves them.
+//! How the broker and the ledger node give their metrics, and their trouble with the bucket, to the supervisor.
 //!
 //! Each keeps a page of them in a file of the supervisor's memory. So a scrape waits for no process, and needs no disk.
 
@@ -12,11 +12,14 @@ use std::time::Duration;
 use prometheus_client::encoding::text::encode_registry;
 use prometheus_client::registry::Registry;
 use rustix::fs::{MemfdFlags, memfd_create};
+use weir_store::Store;
 
 use crate::Role;
 
 /// Tells a process where its page is.
 pub(super) const VARIABLE: &str = "WEIR_METRICS_PAGE";
+/// Begins the line of a page that is no metric.
+const BUCKET_PROBLEM: &str = "# BUCKET ";
 const WRITE_INTERVAL: Duration = Duration::from_secs(1);
 const MOST_READS: usize = 4;
 
@@ -41,6 +44,15 @@ impl Tallies {
 
     /// All pages, in Prometheus's text format.
     pub fn read(&self) -> String {
+        self.pages().split_inclusive('\n').filter(|line| !line.starts_with(BUCKET_PROBLEM)).collect()
+    }
+
+    /// Why some process's requests to the bucket fail, if they do.
+    pub fn bucket_problem(&self) -> Option<String> {
+        self.pages().lines().find_map(|line| Some(line.strip_prefix(BUCKET_PROBLEM)?.to_owned()))
+    }
+
+    fn pages(&self) -> String {
         // A page that reads the same twice was not being written.
         let settled = |path: String| {
             let read = || fs::read_to_string(&path).ok();
@@ -51,12 +63,13 @@ impl Tallies {
     }
 }
 
-/// Keeps this process's page up to date with `registry`. It returns if the process has none.
-pub async fn publish_metrics(registry: Registry) {
+/// Keeps this process's page up to date with `registry` and `store`. It returns if the process has none.
+pub async fn publish_metrics(registry: Registry, store: Store) {
     let Some(Ok(file)) = std::env::var_os(VARIABLE).map(|path| File::options().write(true).open(path)) else { return };
     let mut written = String::new();
     loop {
         let mut page = page_of(&registry);
+        page.extend(store.bucket_problem().map(|problem| format!("{BUCKET_PROBLEM}{}\n", problem.replace('\n', " "))));
         // One write replaces all of the last page.
         page.extend(std::iter::repeat_n('\0', written.len().saturating_sub(page.len())));
         if page != written && file.write_all_at(page.as_bytes(), 0).is_ok() {

@@ -290,9 +290,9 @@ impl Status {
             status.problems.extend(input::recent_refusals(&catalog.refusals));
             status.problems.extend(catalog.unheard_systems(config));
         }
-        status
-            .problems
-            .extend(unsound_programs(&prospects).chain(bucket_outages(&prospects)).chain(warnings(&prospects)));
+        let is_told = job.as_ref().is_some_and(|(_, report)| report.bucket_problem.is_some());
+        let outages = bucket_outages(&prospects).filter(|_| !is_told);
+        status.problems.extend(unsound_programs(&prospects).chain(outages).chain(warnings(&prospects)));
         status.is_copying = status.program.is_some() && prospects.values().any(|it| it.is_copying);
         status.problems.extend(stale_files(&files));
         if let Some(closure) = &status.closed {
