@@ -38,5 +38,5 @@ The simulator found another. With two machines being drained and one zone's disk
 ## Limits
 
 - Slowing is not exact. Each connection can still send five requests a second, or 32 MiB if it is not idempotent. One that sends hundreds of requests ahead [is not slowed](bugs/slowing-made-a-producer-send-again.md). What overshoots until the next report, at most 5 s later, comes out of the tenth.
-- A job that writes far more than it reads can need more than its backlog and a tenth. So can the repair of a lost zone, which goes on until stores are full.
+- A job that writes far more than it reads can need more than its backlog and a tenth. Repairs and merges [used to take that tenth too](bugs/repairs-and-merges-took-the-jobs-room.md).
 - A store takes its disk to be the most that it has had room for since it started.

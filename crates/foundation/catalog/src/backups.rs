@@ -285,7 +285,7 @@ impl Catalog {
         match command {
             Doubt(_) | AllocateExtent(_) | ConfirmSpan(_) | DropHold(_) | JoinAsStore(_) | StoreReady(_) => false,
             GiveUpOnStore(_) | ReportDamage(_) | ClaimRepairs(_) | FinishRepair(_) | AbandonRepair(_) => false,
-            VerifyCopies(_) => false,
+            VerifyCopies(_) | ClaimRepairsWithin(_) => false,
             ClaimMoves(_) | Unpin(_) | SpareExtents(_) | CloseCluster(_) | ReopenCluster(_) => false,
             NoteBackup(_) | AnnouncePoint(_) | ReportRoom(_) | ReportObject(_) | ReportSystem(_) => false,
             // A copy's newest epoch may be older than one that its readers have seen.

@@ -240,6 +240,7 @@ commands! {
     extents::ClaimMoves = 11,
     extents::ReportRoom = 260,
     extents::VerifyCopies = 920 since 3,
+    extents::ClaimRepairsWithin = 1220 since 4,
 
     // The log.
     log::AddPartitions = 12,
@@ -384,6 +385,7 @@ queries! {
     extents::DutiesSince = 8,
     extents::DutiesFrom = 180,
     extents::CanRepair = 9,
+    extents::CanRepairWithin = 1220 since 4,
     extents::CanMove = 10,
     extents::InputLimit = 260,
     extents::ReadRoom = 261,

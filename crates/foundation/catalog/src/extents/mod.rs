@@ -70,8 +70,10 @@ pub use offload::{
 pub use placement::Layout;
 pub use readbacks::{AskForReadback, DueReadbacks, FinishReadback, IsReadBack};
 pub use reading::{ListCopies, Locate, Location, Replica};
-pub use repair::{AbandonRepair, CanRepair, ClaimRepairs, FinishRepair, Repair, ReportDamage};
-pub use room::{InputLimit, InputRoom, ReadRoom, ReportRoom};
+pub use repair::{
+    AbandonRepair, CanRepair, CanRepairWithin, ClaimRepairs, ClaimRepairsWithin, FinishRepair, Repair, ReportDamage,
+};
+pub use room::{InputLimit, InputRoom, ReadRoom, ReportRoom, room_for_copies};
 pub use span::{BLOCK_BYTES, CopyId, ExtentId, Span};
 pub use stores::{GiveUpOnStore, JoinAsStore, Standing, StoreId, StoreReady};
 pub use verification::{Unverified, VerifyCopies};

@@ -3,6 +3,8 @@
 //! The catalog keeps a queue of extents that are short of a copy, and each store claims from it when it
 //! has hands free. So the work spreads by itself, and a slow store gets little of it. An old copy is
 //! dropped only once a whole set of sound ones exists without it.
+//!
+//! A store says how much room it can spare beside what commits need. Only an extent that is down to one copy gets more.
 
 use serde::{Deserialize, Serialize};
 use weir_runtime::faults::{planted, reached};
@@ -72,7 +74,13 @@ impl Extents {
     }
 
     /// Some queued extents that `store` could take a copy of. The search is short however long the queue.
-    fn repairs_for(&self, sessions: &Sessions, store: StoreId, seed: u64) -> impl Iterator<Item = ExtentId> {
+    fn repairs_for(
+        &self,
+        sessions: &Sessions,
+        store: StoreId,
+        claim: ClaimRepairsWithin,
+    ) -> impl Iterator<Item = ExtentId> {
+        let ClaimRepairsWithin { seed, spare_bytes } = claim;
         let is_able = self.can_take_copies(sessions, store);
         let elsewhere = self.repair_queue.last_key().into_iter().flat_map(move |(last, _)| {
             let failed_repairs = ((seed >> 56) % (u64::from(last.failed_repairs) + 1)) as u8;
@@ -92,9 +100,16 @@ impl Extents {
                 || self.independent(self.expected_copies(extent), |copy| copy.store).len() < self.layout.copies();
             fits(store)
                 && is_short()
+                && self.is_worth(extent, spare_bytes)
                 && extent.copies.iter().any(is_source)
                 && (self.is_fit(store) || !self.each_store().any(|(other, _)| is_better(other)))
         })
+    }
+
+    /// Whether a store with so many `spare_bytes` should take a copy.
+    fn is_worth(&self, extent: &Extent, spare_bytes: u64) -> bool {
+        let left = extent.copies.iter().filter(|copy| self.is_expected(copy));
+        extent.confirmed_bytes <= spare_bytes || self.independent(left, |copy| copy.store).len() < 2
     }
 
     /// Goes by way of a copy, since the ids of extents have wide gaps and those of copies have none.
@@ -139,9 +154,20 @@ pub struct CanRepair {
 impl Query for CanRepair {
     type Reply = bool;
 
+    fn answer(&self, catalog: &Catalog) -> bool {
+        CanRepairWithin(self.store, ClaimRepairsWithin { seed: self.seed, spare_bytes: u64::MAX }).answer(catalog)
+    }
+}
+
+/// The same for a [`ClaimRepairsWithin`].
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct CanRepairWithin(pub StoreId, pub ClaimRepairsWithin);
+
+impl Query for CanRepairWithin {
+    type Reply = bool;
+
     fn answer(&self, Catalog { extents, sessions, .. }: &Catalog) -> bool {
-        self.store.index() < extents.stores.len()
-            && extents.repairs_for(sessions, self.store, self.seed).next().is_some()
+        self.0.index() < extents.stores.len() && extents.repairs_for(sessions, self.0, self.1).next().is_some()
     }
 }
 
@@ -150,6 +176,15 @@ impl Query for CanRepair {
 pub struct ClaimRepairs {
     /// Any number. It picks the part of the queue that is searched after its head.
     pub seed: u64,
+}
+
+/// Takes the place of [`ClaimRepairs`] from cluster version 4.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct ClaimRepairsWithin {
+    /// As in [`ClaimRepairs`].
+    pub seed: u64,
+    /// The most that the copies may take together, unless their extents have only one left.
+    pub spare_bytes: u64,
 }
 
 /// A copy to fetch.
@@ -167,11 +202,20 @@ impl Command for ClaimRepairs {
     type Reply = Vec<Repair>;
 
     fn apply(self, catalog: &mut Catalog, context: &Context) -> Vec<Repair> {
+        ClaimRepairsWithin { seed: self.seed, spare_bytes: u64::MAX }.apply(catalog, context)
+    }
+}
+
+impl Command for ClaimRepairsWithin {
+    type Reply = Vec<Repair>;
+
+    fn apply(self, catalog: &mut Catalog, context: &Context) -> Vec<Repair> {
         let Catalog { extents, sessions, .. } = catalog;
         let Some(store) = extents.store_of(context.session) else { return Vec::new() };
         let (mut repairs, mut bytes) = (Vec::<Repair>::new(), 0u64);
-        for id in extents.repairs_for(sessions, store, self.seed).take(CLAIM_EXTENTS).collect::<Vec<_>>() {
-            if bytes >= CLAIM_BYTES || repairs.iter().any(|repair| repair.span.extent == id) {
+        for id in extents.repairs_for(sessions, store, self).take(CLAIM_EXTENTS).collect::<Vec<_>>() {
+            let is_worth_it = extents.is_worth(&extents.extents[&id], self.spare_bytes.saturating_sub(bytes));
+            if bytes >= CLAIM_BYTES || !is_worth_it || repairs.iter().any(|repair| repair.span.extent == id) {
                 continue;
             }
             extents.seal(id);

@@ -79,6 +79,14 @@ impl Query for ReadRoom {
     }
 }
 
+/// How much a rewrite of the log or the ledger may take, given the [room](InputRoom::bytes) and the [bytes](super::Health::bytes)
+/// on the stores. The other half of the room is for producers.
+///
+/// With no room left, retention must still be able to make some. It then borrows a quarter of the job's tenth at most.
+pub fn room_for_copies(room_for_input: u64, stored_bytes: u64) -> u64 {
+    (room_for_input / 2).max(stored_bytes / 40)
+}
+
 impl Catalog {
     pub(super) fn reckon_room(&mut self, now_ms: u64) {
         let backlog = if planted("input-takes-the-room-to-catch-up") { 0 } else { self.log.uncommitted_bytes() };
@@ -109,11 +117,9 @@ impl Extents {
             || self.room.growth.time_to_add(room).is_some_and(|time| time.as_secs() < 10 * SLOWING_SECONDS)
     }
 
-    /// How much may be copied in order to free the shared extents of the log. The other half of the room is for producers.
-    ///
-    /// With no room left, retention must still be able to make some. It then borrows a quarter of the job's tenth at most.
+    /// How much may be copied in order to free the shared extents of the log.
     pub(crate) fn room_for_copies(&self) -> u64 {
-        (self.room_for_input() / 2).max(self.bytes.wrapping_sub(self.offloads.bytes) / 40)
+        room_for_copies(self.room_for_input(), self.bytes.wrapping_sub(self.offloads.bytes))
     }
 
     /// How many bytes fit the stores' room for input, if the copies of each must lie apart.

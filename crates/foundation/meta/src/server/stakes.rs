@@ -48,7 +48,7 @@ impl Stake {
             SpareExtents(_) | NoteBackup(_) | AnnouncePoint(_) | ReportSystem(_) => Stake::Housekeeping,
             ReportRoom(_) | KeepOrder(_) | VouchForTime(_) | CountDuplicates(_) => Stake::Housekeeping,
             PauseRelaying(_) | PlaceReaders(_) | Advertise(_) => Stake::Housekeeping,
-            VerifyCopies(_) => Stake::Housekeeping,
+            VerifyCopies(_) | ClaimRepairsWithin(_) => Stake::Housekeeping,
             TakeLogTime(_) => Stake::Step,
             CloseCluster(_) | ReopenCluster(_) => Stake::Promise,
             FenceOutput(_) | PrepareOutput(_) | AbortOutput(_) => Stake::Housekeeping,

@@ -160,6 +160,11 @@ impl Appender {
         }
     }
 
+    /// Whether a write of so many `bytes` would go to the bucket, as far as this process knows without asking.
+    pub fn would_use_bucket(&self, bytes: u64) -> bool {
+        self.haste.is_some() && self.store.latest_bucket().is_some_and(|bucket| bucket.would_take(bytes))
+    }
+
     /// The bucket to which `parts` would go now, if any.
     pub(super) async fn bucket_for(&self, parts: &[Bytes]) -> Option<(Bucket, Haste)> {
         let (haste, bytes) = (self.haste?, parts.iter().map(|part| part.len() as u64).sum());

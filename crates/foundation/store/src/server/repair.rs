@@ -4,9 +4,13 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use futures::{StreamExt, TryStreamExt, stream};
-use weir_catalog::extents::{AbandonRepair, BLOCK_BYTES, CanRepair, ClaimRepairs, FinishRepair, Repair, Span};
+use weir_catalog::extents::{
+    AbandonRepair, BLOCK_BYTES, CanRepair, CanRepairWithin, ClaimRepairs, ClaimRepairsWithin, FinishRepair, Repair,
+    Span,
+};
 use weir_runtime::Backoff;
-use weir_runtime::faults::{crash_point, reached};
+use weir_runtime::faults::{crash_point, planted, reached};
+use weir_runtime::version::ClusterVersion;
 
 use super::Server;
 use super::pace::Pace;
@@ -52,16 +56,24 @@ impl Server {
                 pace = new_pace();
                 self.wake_repairer.notified().await;
             }
-            let seed = self.host.random();
-            let can_repair = self.meta.query(CanRepair { store: self.id, seed }).await;
-            if can_repair
-                && self.fetch_all(self.meta.execute(ClaimRepairs { seed }).await, Purpose::Repair, &pace).await
-            {
+            if self.fetch_all(self.claim_repairs().await, Purpose::Repair, &pace).await {
                 pauses.reset();
             } else {
                 self.host.sleep(pauses.next_pause()).await;
             }
         }
+    }
+
+    async fn claim_repairs(&self) -> Vec<Repair> {
+        let (seed, meta) = (self.host.random(), &self.meta);
+        if meta.version() < ClusterVersion::FOURTH || planted("repairs-take-the-jobs-room") {
+            let can_repair = meta.query(CanRepair { store: self.id, seed }).await;
+            return if can_repair { meta.execute(ClaimRepairs { seed }).await } else { Vec::new() };
+        }
+        let free_bytes = self.host.disk().free_bytes().await.unwrap_or(0);
+        let spare_bytes = free_bytes.saturating_sub(self.settings.kept_from_repairs(self.capacity.get()));
+        let claim = ClaimRepairsWithin { seed, spare_bytes };
+        if meta.query(CanRepairWithin(self.id, claim)).await { meta.execute(claim).await } else { Vec::new() }
     }
 
     /// Whether any of them succeeded.

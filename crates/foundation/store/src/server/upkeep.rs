@@ -24,7 +24,7 @@ const ROUNDS: Duration = Duration::from_secs(5);
 /// Among many, a store rests after each piece of news, so that all together ask the catalog only so often.
 const FEW_STORES: usize = 10;
 const REST_PER_STORE: Duration = Duration::from_millis(15);
-/// Input leaves one part in this many of the disk to the job, to merges and to repairs.
+/// Input leaves one part in this many of the disk to the job. Merges and repairs may borrow a quarter of that.
 const PARTS_OF_A_DISK: u64 = 10;
 /// The catalog is told when the room for input has changed by one part in this many.
 const PARTS_OF_THE_ROOM: u64 = 16;
@@ -188,6 +188,11 @@ impl Settings {
     /// With no more than this free, the store says that it is full.
     pub fn full_at(&self, capacity: u64) -> u64 {
         self.reserve(capacity) + self.reserve(capacity) / 2
+    }
+
+    /// With no more than this free, it repairs only the extents that are down to one copy.
+    pub(super) fn kept_from_repairs(&self, capacity: u64) -> u64 {
+        self.kept_from_input(capacity) - capacity / PARTS_OF_A_DISK / 4
     }
 
     /// With no more than this free, producers are refused.

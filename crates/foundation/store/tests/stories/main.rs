@@ -12,6 +12,7 @@ mod histories;
 mod large_zones;
 mod many_extents;
 mod old_disks;
+mod room;
 mod slow_stores;
 mod traps;
 mod zones;

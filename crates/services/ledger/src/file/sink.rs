@@ -65,6 +65,13 @@ impl<'a> FileSink<'a> {
         (std::mem::take(&mut self.files), carried)
     }
 
+    /// How many bytes it has put on the stores, and how many that would be with those that wait and so many `more`.
+    pub fn bytes_on_stores(&self, more: usize) -> (u64, u64) {
+        let spans = self.written.iter().map(|written| written.span).filter(|span| !span.extent.is_object());
+        let (written, coming) = (spans.map(|span| span.length).sum(), (self.waiting_bytes + more) as u64);
+        (written, if self.appender.would_use_bucket(coming) { written } else { written + coming })
+    }
+
     /// Every append so far.
     pub fn written(&self) -> Vec<Span> {
         self.written.iter().map(|written| written.span).collect()

@@ -8,6 +8,7 @@ use futures::StreamExt;
 use weir_catalog::ledger::{Bounds, File, Run};
 
 use super::Maintainer;
+use super::bounds::Watch;
 use crate::error::ReadError;
 use crate::file::Listed;
 use crate::read::{Layer, Piece, Selection, Slices, Snapshot, Stream, TableView, first_rows, plan_piece};
@@ -26,6 +27,7 @@ impl Maintainer {
         inputs: &[&Run],
         files: &[Listed],
         is_trimmed: bool,
+        watch: &Watch<'_>,
     ) -> Result<Option<u64>, ReadError> {
         let older = Vec::from_iter(table.current().iter().map(Arc::as_ref).take_while(|run| run.id != inputs[0].id));
         let rows = |files: &[Listed]| files.iter().map(|listed| listed.file.rows).sum::<u64>();
@@ -67,6 +69,7 @@ impl Maintainer {
         while let Some(bytes) = fetched.next().await.transpose()? {
             let batch;
             (batch, decoder) = self.compute(move || (decoder.decode(bytes), decoder)).await;
+            watch.note_step();
             added += batch?.rows as u64;
         }
         Ok(Some(added))

@@ -4,6 +4,7 @@
 //! process: the catalog drops what has expired whenever an epoch becomes visible. Rows below a table's floor leave in merges.
 
 mod added;
+mod bounds;
 mod cutter;
 mod expiry;
 mod locality;
@@ -19,7 +20,7 @@ use std::time::Duration;
 
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use weir_catalog::jobs::JobId;
-use weir_catalog::ledger::{Abandon, ClaimRun, Claims, EPOCH_OFFSETS, EPOCHS, Refusal, RunId};
+use weir_catalog::ledger::{Abandon, Claim, ClaimRun, Claims, EPOCH_OFFSETS, EPOCHS, Refusal, RunId};
 use weir_catalog::settings::{LedgerFiles, ReadSettings};
 use weir_meta::Meta;
 use weir_runtime::Host;
@@ -29,6 +30,7 @@ use weir_store::{Appender, AppenderOptions, Haste, Store};
 use crate::DIRECTORY;
 use crate::read::{Reader, Snapshot};
 use crate::write::EXTENTS;
+use bounds::{Setbacks, Watch};
 use policy::{Work, due};
 use rewrite::Failure;
 
@@ -116,6 +118,7 @@ struct Maintainer {
     left: RefCell<[Merges; 2]>,
     /// A table that has just got a floor may have hours of work, which must not hold up the usual merges.
     floor_slot: Arc<Semaphore>,
+    setbacks: Setbacks,
 }
 
 /// A table, whether its files go to the bucket first, and for how long its merges share an extent.
@@ -134,6 +137,7 @@ impl Maintainer {
             appenders,
             left,
             floor_slot: Arc::new(Semaphore::new(1)),
+            setbacks: Setbacks::default(),
         })
     }
 
@@ -142,7 +146,11 @@ impl Maintainer {
         if due(snapshot.view(), &[]).is_empty() {
             return;
         }
-        for work in due(snapshot.view(), &self.meta.query(Claims).await) {
+        let mut claims = self.setbacks.spared_runs(&self.meta, self.host.now()).await;
+        claims.extend(self.meta.query(Claims).await);
+        let mut all = due(snapshot.view(), &claims);
+        all.retain(|work| !self.setbacks.resting.borrow().contains(&work.claim.table));
+        for work in all {
             let key = (work.claim.table.clone(), work.inputs.first().map(|run| run.id));
             if !earlier.contains(&key) && locality::is_nearer_to_others(&self.meta, &work).await {
                 left.insert(key);
@@ -156,7 +164,7 @@ impl Maintainer {
         self.left.replace([left, last]);
     }
 
-    async fn perform(self: Rc<Self>, snapshot: Snapshot, work: Work, _slot: OwnedSemaphorePermit) {
+    async fn perform(self: Rc<Self>, snapshot: Snapshot, work: Work, slot: OwnedSemaphorePermit) {
         let claimed = match work.replaces() {
             Some(changed) => self.meta.execute(ClaimRun { claim: work.claim.clone(), changed }).await,
             None => self.meta.execute(work.claim.clone()).await,
@@ -164,20 +172,45 @@ impl Maintainer {
         if claimed.is_err() {
             return;
         }
-        let outcome = match work.inputs.is_empty() {
-            true => self.archive(&snapshot, &work).await,
-            false => self.merge(&snapshot, &work).await,
+        let (table, watch) = (work.claim.table.clone(), Watch::new(&self.host, &self.meta));
+        let patience = self.setbacks.patience(&table, self.host.now());
+        let outcome = tokio::select! {
+            biased;
+            outcome = self.archive(&snapshot, &work, &watch), if work.inputs.is_empty() => outcome,
+            outcome = self.merge(&snapshot, &work, &watch), if !work.inputs.is_empty() => outcome,
+            () = watch.until_stalled(patience) => Err(Failure::Stalled),
         };
         drop(snapshot);
-        match outcome {
-            Ok(()) => return reached("ledger-compacted"),
-            Err(Failure::Refused(Refusal::Overtaken)) => reached("ledger-compaction-overtaken"),
-            Err(error) => {
-                tracing::warn!(table = work.claim.table, %error, "compaction failed, and will be tried again");
+        let Err(failure) = outcome else { return reached("ledger-compacted") };
+        if let Failure::Refused(Refusal::Overtaken) = failure {
+            reached("ledger-compaction-overtaken");
+            return self.meta.execute(Abandon(work.claim)).await;
+        }
+        tracing::warn!(table, error = %failure, "compaction failed, and will be tried again");
+        // Their open extents would keep what it has written.
+        self.appenders.borrow_mut().retain(|(other, ..), _| *other != table);
+        match failure {
+            Failure::NoRoom(bytes) => {
+                reached("merge-lacks-room");
+                let oldest = Claim { table, epochs: work.inputs[0].id.epochs };
+                self.setbacks.note_too_large(oldest, bytes, self.host.now());
+                self.meta.execute(Abandon(work.claim)).await;
+            }
+            Failure::Stalled => {
+                reached("merge-stalls");
+                self.setbacks.note_stall(&table, patience, self.host.now());
+                self.setbacks.resting.borrow_mut().insert(table.clone());
+                self.meta.execute(Abandon(work.claim)).await;
+                drop(slot);
+                // This waits for room or for the stores, and holds nothing meanwhile.
+                self.store.probe().await;
+                self.setbacks.resting.borrow_mut().remove(&table);
+            }
+            Failure::Read(_) | Failure::Refused(_) => {
                 self.host.sleep(PAUSE_AFTER_FAILURE).await;
+                self.meta.execute(Abandon(work.claim)).await;
             }
         }
-        self.meta.execute(Abandon(work.claim)).await;
     }
 
     /// Its extents are shared with the table's other merges for `shared_for`, if at all.

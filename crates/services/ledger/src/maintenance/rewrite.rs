@@ -12,6 +12,7 @@ use weir_catalog::ledger::{
 use weir_runtime::faults::{crash_point, planted, reached};
 
 use super::Maintainer;
+use super::bounds::Watch;
 use super::cutter::Cutter;
 use super::expiry::{Sample, extent_age};
 use super::policy::Work;
@@ -33,10 +34,14 @@ pub(super) enum Failure {
     Read(#[from] ReadError),
     #[error(transparent)]
     Refused(#[from] Refusal),
+    #[error("it would take {0} bytes or more, which the disks cannot spare")]
+    NoRoom(u64),
+    #[error("it got nowhere with its reads or writes")]
+    Stalled,
 }
 
 impl Maintainer {
-    pub(super) async fn merge(&self, snapshot: &Snapshot, work: &Work) -> Result<(), Failure> {
+    pub(super) async fn merge(&self, snapshot: &Snapshot, work: &Work, watch: &Watch<'_>) -> Result<(), Failure> {
         let table = &snapshot.view().tables[&work.claim.table];
         let inputs: Vec<&Run> = work.inputs.iter().map(Arc::as_ref).collect();
         let floor = snapshot.view().droppable(table, work.claim.epochs);
@@ -55,6 +60,7 @@ impl Maintainer {
         let is_gone = floor.is_some_and(|floor| inputs.iter().all(|run| floor.is_above(&table.schema, run)));
         let is_wanted = |file: &File| !is_gone && !floor.is_some_and(|floor| floor.is_above_file(&table.schema, file));
         let files = snapshot.files(&table.schema, &inputs, is_wanted).await?;
+        watch.note_step();
         let stream = Stream::from(Vec::from_iter(files.into_iter().flatten().map(|listed| Input { listed, role })));
         // What stays for long must not keep an extent of files that are about to go.
         let appender = self.appender(&work.claim.table, (!work.is_for_floor).then(|| extent_age(table))).await;
@@ -64,10 +70,11 @@ impl Maintainer {
         let mut sink = FileSink::new(&appender);
         let sample = table.floors.as_ref().map(|it| Sample::new(it.column, inputs.iter().map(|run| run.rows).sum()));
         let piece = plan_piece(selection, &[stream], None, &Slices::all(1));
-        let sample = self.rewrite(snapshot, piece, &table.schema, sample, &mut sink).await?;
+        let sample = self.rewrite(snapshot, piece, &table.schema, sample, &mut sink, watch).await?;
 
         let mut files = sink.finish().await;
-        let added = self.count_added(snapshot, table, &inputs, &files, floor.is_some()).await?;
+        watch.note_step();
+        let added = self.count_added(snapshot, table, &inputs, &files, floor.is_some(), watch).await?;
         let stays_as_changes = |run: &&Run| table.schema.is_keyed() && !run.id.merged;
         let indexed = inputs.iter().copied().filter(stays_as_changes);
         let indexed: Vec<_> = indexed.filter(|run| run.files.len() > MOST_UNINDEXED_FILES).collect();
@@ -88,6 +95,7 @@ impl Maintainer {
             added,
             written: sink.written(),
         };
+        watch.note_last_step();
         crash_point("ledger-before-install-merge");
         match sample.map(Sample::quartiles) {
             None => self.meta.execute(merge).await?,
@@ -100,7 +108,7 @@ impl Maintainer {
         Ok(())
     }
 
-    pub(super) async fn archive(&self, snapshot: &Snapshot, work: &Work) -> Result<(), Failure> {
+    pub(super) async fn archive(&self, snapshot: &Snapshot, work: &Work, watch: &Watch<'_>) -> Result<(), Failure> {
         let (view, appender) = (snapshot.view(), self.appender(EPOCHS, Some(EXTENTS.roll_age)).await);
         let mut sink = FileSink::new(&appender);
         let [epochs, offsets] = [EPOCHS, EPOCH_OFFSETS].map(|name| {
@@ -114,6 +122,7 @@ impl Maintainer {
         }
         let files = Vec::from_iter(sink.finish().await.into_iter().map(|listed| listed.file));
         let tables = [&files[..count], &files[count..]].map(|files| (files.to_vec(), Vec::new()));
+        watch.note_last_step();
         crash_point("ledger-before-install-archive");
         self.meta.execute(InstallArchive { epochs: work.claim.epochs, tables }).await?;
         crash_point("ledger-after-install-archive");
@@ -127,7 +136,8 @@ impl Maintainer {
         schema: &Arc<TableSchema>,
         sample: Option<Sample>,
         sink: &mut FileSink<'_>,
-    ) -> Result<Option<Sample>, ReadError> {
+        watch: &Watch<'_>,
+    ) -> Result<Option<Sample>, Failure> {
         let mut state = (decoder, Cutter::new(schema, self.meta.tokenizer()), sample);
         let mut fetched = self.fetch(snapshot, reads);
         while let Some(bytes) = fetched.next().await.transpose()? {
@@ -139,8 +149,12 @@ impl Maintainer {
             };
             let files;
             (files, state) = self.compute(cut).await;
+            watch.note_step();
             for file in files? {
+                let (written, wanted) = sink.bytes_on_stores(file.bytes.len());
+                watch.check_room(written, wanted).await?;
                 sink.push(file).await;
+                watch.note_step();
             }
         }
         Ok(state.2)

@@ -10,5 +10,6 @@ mod overlap;
 mod pages;
 mod planted;
 mod restores;
+mod room;
 mod traps;
 mod upkeep;
