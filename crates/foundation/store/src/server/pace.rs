@@ -13,7 +13,7 @@ use std::time::Duration;
 use tokio::sync::{Mutex, Notify};
 use weir_catalog::extents::{BLOCK_BYTES, StoreId};
 use weir_health::timeouts::{HARMLESS_WAIT, PING};
-use weir_runtime::{Host, Moment};
+use weir_runtime::{Host, Moment, faults::planted};
 
 use crate::blocks::PIECE_BLOCKS;
 
@@ -57,14 +57,15 @@ impl Pace {
     }
 
     /// Cuts `blocks` into pieces as large as the windows then allow. A disk may be short of operations, not of bytes.
-    pub(super) fn pieces(&self, mut blocks: Range<u64>) -> impl Iterator<Item = Range<u64>> {
-        std::iter::from_fn(move || {
-            // With two reads under way, a source's disk and the link work at once.
-            let largest = PIECE_BLOCKS.min(self.reads.blocks.get() / 2).min(self.writes.blocks.get());
-            let piece = blocks.start..blocks.end.min(blocks.start + largest);
-            blocks.start = piece.end;
-            (!piece.is_empty()).then_some(piece)
-        })
+    pub(super) fn pieces(&self, blocks: Range<u64>) -> impl Iterator<Item = Range<u64>> {
+        // With two reads under way, a source's disk and the link work at once.
+        cut(blocks, || (self.reads.blocks.get() / 2).min(self.writes.blocks.get()))
+    }
+
+    /// The same for pieces that are only read, one at a time. Each fills the window, or that could never grow.
+    pub(super) fn pieces_to_read(&self, blocks: Range<u64>) -> impl Iterator<Item = Range<u64>> {
+        let divisor = if planted("verifier-reads-half-a-window") { 2 } else { 1 };
+        cut(blocks, move || self.reads.blocks.get() / divisor)
     }
 
     /// Waits until the rate allows `blocks` more.
@@ -72,6 +73,14 @@ impl Pace {
         let cost = Duration::from_secs_f64((blocks * BLOCK_BYTES) as f64 / self.bytes_per_second.max(1) as f64);
         self.host.sleep_until(self.next_turn.replace(self.next_turn.get().max(self.host.now()) + cost)).await;
     }
+}
+
+fn cut(mut blocks: Range<u64>, largest: impl Fn() -> u64) -> impl Iterator<Item = Range<u64>> {
+    std::iter::from_fn(move || {
+        let piece = blocks.start..blocks.end.min(blocks.start + largest().min(PIECE_BLOCKS));
+        blocks.start = piece.end;
+        (!piece.is_empty()).then_some(piece)
+    })
 }
 
 impl Window {

@@ -34,7 +34,7 @@ impl Server {
     }
 
     async fn has_all(&self, copy: CopyId, span: Span, pace: &Pace) -> bool {
-        for piece in pace.pieces(span.blocks()) {
+        for piece in pace.pieces_to_read(span.blocks()) {
             let count = piece.end - piece.start;
             pace.wait_for_turn(count).await;
             let read = self.has_blocks(span.extent, copy, piece);

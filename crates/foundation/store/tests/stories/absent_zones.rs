@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 
 use weir_catalog::extents::{CopyId, ListCopies};
-use weir_simulator::check_seeds;
+use weir_simulator::{DiskFaults, check_seeds};
 use weir_store::Settings;
 
 use super::*;
@@ -92,6 +92,33 @@ fn a_zone_that_is_away_is_not_copied_for_ten_minutes_and_then_is() {
         assert_eq!((site.repairs().await, site.missing().await), (held, 0));
         assert!(simulation.times_reached("zone-is-awaited") <= 2 * 4, "four voters each give up on two stores once");
     });
+}
+
+async fn return_with_large_copies(simulation: Simulation) {
+    let mut site = Site::start(&simulation).await;
+    for tag in 0..4 {
+        site.written.push(write_alone(&site.cluster.store, pattern(tag, 16 << 20)).await);
+    }
+    let holder = replicas(&site.cluster, site.written[60].span.extent).await.remove(0).machine;
+    let zone = site.zone(site.cluster.machines.iter().position(|it| it.name() == holder).unwrap() % ZONES);
+    zone.iter().for_each(Machine::pause);
+    simulation.sleep(70 * SECOND).await;
+    // Like a disk on the network, which takes as long for a small read as for a large one.
+    let faults = DiskFaults { delay: 20 * SECOND / 1000, ..DiskFaults::default() };
+    zone.iter().for_each(|machine| machine.process("store").disk().set_faults(faults));
+    zone.iter().for_each(Machine::resume);
+    let verifying = async {
+        while site.missing().await > 0 {
+            simulation.sleep(SECOND / 10).await;
+        }
+    };
+    simulation.within(10 * SECOND, "the copies to be read through", verifying).await;
+}
+
+#[test]
+fn a_zone_that_returns_reads_its_copies_in_large_pieces() {
+    check_seeds(0..2, return_with_large_copies);
+    PlantedBug::new("verifier-reads-half-a-window", "to be read through").assert_caught(0..2, return_with_large_copies);
 }
 
 #[test]
