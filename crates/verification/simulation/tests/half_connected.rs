@@ -6,6 +6,7 @@ use std::time::Duration;
 
 use weir_catalog::job::CurrentCoordinator;
 use weir_catalog::ledger::Head;
+use weir_kafka::{Client, Producer, TopicPartition};
 use weir_simulation::{Cluster, Shape, Trial};
 use weir_simulator::{DiskFaults, Machine, PlantedBug, Simulation, check_seeds};
 
@@ -119,6 +120,34 @@ fn a_new_leader_that_takes_no_new_connections_makes_way() {
     let story = an_election_beside_a_machine_that_takes_no_new_connections;
     check_seeds(0..30, story);
     PlantedBug::new("leader-out-of-reach-stays", "waited").assert_caught(0..30, story);
+}
+
+#[test]
+fn a_broker_that_can_open_no_connection_has_its_machine_left_out() {
+    let story = async |simulation: Simulation| {
+        let mut shape = Shape::usual(1);
+        (shape.job.interval, shape.job.partitions) = (SECOND, 5);
+        let trial = Trial::start(&simulation, shape).await;
+        trial.expect_progress().await;
+        let (cluster, client) = (&trial.cluster, Client::new(&simulation.host(), trial.cluster.brokers()));
+        trial.input.stop();
+        // Brokers let go of the stores when they are idle.
+        simulation.sleep(SECOND * 150).await;
+        client.create_topic("pulses", 2).await.unwrap();
+        let metadata = client.metadata(&["pulses"]).await.unwrap();
+        let partition = simulation.pick(&[0, 1]);
+        let victim = simulation.machine(&metadata.leader(&TopicPartition::new("pulses", partition)).unwrap().host);
+        let others = cluster.machines.iter().filter(|it| it.name() != victim.name());
+        others.for_each(|other| simulation.drop_new_connections(&victim, other));
+
+        let producer = Producer::new(&client, Default::default(), &["pulses"], |_| {}).await.unwrap();
+        for key in 0..20u8 {
+            producer.send(producer.topic("pulses").unwrap(), 0, Some(&[key]), Some(b"pulse"), 0).await;
+        }
+        simulation.within(SECOND * 40, "the acknowledgements", producer.flush()).await.unwrap();
+    };
+    check_seeds(0..6, story);
+    PlantedBug::new("stuck-broker-only-asks-others", "the acknowledgements").assert_caught(0..6, story);
 }
 
 /// Does `harm` for five minutes, given the coordinator's machine and then those that lead nothing.
