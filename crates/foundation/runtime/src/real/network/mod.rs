@@ -7,6 +7,7 @@ pub mod interfaces;
 pub mod keepalive;
 mod line;
 mod muffled;
+mod names;
 mod port;
 pub mod secret;
 
@@ -107,7 +108,7 @@ pub async fn frames_in(bytes: Vec<u8>, largest_frame: usize, realm: Option<Realm
 }
 
 async fn dial(address: &Address) -> io::Result<TcpStream> {
-    let stream = TcpStream::connect((address.host.as_str(), address.port)).await?;
+    let stream = TcpStream::connect(&names::resolve(address).await?[..]).await?;
     stream.set_nodelay(true)?;
     // A server pushes back by not reading.
     watch_peer(&stream, Stall::IsAllowed)?;
