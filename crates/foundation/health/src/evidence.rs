@@ -71,6 +71,37 @@ impl<M: Ord + Clone, const KEPT: usize> Evidence<M, KEPT> {
         BTreeMap::new()
     }
 
+    /// Blames the other ends in the place of a group of `culprits`, if those are fewer and `may_be_blamed`. Where each
+    /// machine has few peers, ties can make the peers of faulty machines the first to be taken out.
+    pub(crate) fn narrow_down(&self, culprits: &mut BTreeMap<M, Account>, may_be_blamed: impl Fn(Account) -> bool) {
+        if culprits.len() < 2 {
+            return;
+        }
+        let (all, mut seen) = (self.late_waits(), BTreeSet::new());
+        let partners = |machine: &M| all[machine].other_ends.iter().map(|(_, end)| *end);
+        for &first in all.keys() {
+            // A group is joined by the waits that only one culprit explains.
+            let (mut group, mut next) = (BTreeSet::new(), vec![first]);
+            while let Some(machine) = next.pop() {
+                if seen.insert(machine) {
+                    group.insert(machine);
+                    next.extend(
+                        partners(machine).filter(|it| culprits.contains_key(it) != culprits.contains_key(machine)),
+                    );
+                }
+            }
+            let (blamed, others): (BTreeSet<&M>, BTreeSet<&M>) = group.iter().partition(|it| culprits.contains_key(it));
+            let is_explained = |end: &M| others.contains(end) || culprits.contains_key(end) && !blamed.contains(end);
+            if (1..blamed.len()).contains(&others.len())
+                && blamed.iter().all(|machine| partners(machine).all(is_explained))
+                && others.iter().all(|machine| may_be_blamed(all[machine].account()))
+            {
+                culprits.retain(|culprit, _| !blamed.contains(culprit));
+                culprits.extend(others.into_iter().map(|machine| (machine.clone(), all[machine].account())));
+            }
+        }
+    }
+
     pub(crate) fn account(&self, machine: &M) -> Account {
         self.late_waits().get(machine).map(LateWaits::account).unwrap_or_default()
     }
@@ -174,6 +205,20 @@ impl Count {
     pub fn stands_out_from(self, others: Count) -> bool {
         let share = |count: Count, luck: f64| (count.late as f64 + luck) / count.all.max(1) as f64;
         share(self, 0.0) > f64::from(FACTOR) * share(others, DEVIATIONS * (others.late as f64).sqrt())
+    }
+}
+
+#[test]
+fn fewer_machines_are_blamed_in_the_place_of_those_that_only_waited_for_them() {
+    // The first three have lost a zone, in which each has two peers.
+    let mut evidence = Evidence::<u64, 4>::default();
+    [[1, 11], [1, 12], [2, 12], [2, 13], [3, 13], [3, 14]].into_iter().for_each(|ends| evidence.note(ends, true));
+    evidence.end_rounds(1);
+    let account = |machine| (machine, evidence.account(&machine));
+    for first_choice in [[1, 3, 12, 13], [3, 11, 12, 13], [11, 12, 13, 14]] {
+        let mut culprits = BTreeMap::from(first_choice.map(account));
+        evidence.narrow_down(&mut culprits, |_| true);
+        assert_eq!(Vec::from_iter(culprits.into_keys()), [1, 2, 3]);
     }
 }
 

@@ -50,6 +50,7 @@ impl Judge {
         };
         // Those that there is no room for are worked out too, or suspects would fail their probation for waiting for them.
         let mut culprits = comparison.evidence.culprits(room.max(quota).min(peers.saturating_sub(1)), rank);
+        comparison.evidence.narrow_down(&mut culprits, Account::is_suspicious);
         if !culprits.is_empty() {
             let [others, theirs] = self.count_waits(resource, culprits.keys());
             culprits.retain(|_, _| theirs.stands_out_from(others));
