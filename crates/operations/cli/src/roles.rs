@@ -183,6 +183,7 @@ async fn ledger(host: Host, meta: Meta, _: &Config) -> Result<()> {
     let capacity = stored + weir_cluster::machine::bytes_in(".".as_ref()) + host.disk().free_bytes().await.unwrap_or(0);
     let settings = weir_sql::Settings {
         spared_disk_bytes: weir_store::Settings::new(1, 1).kept_from_input(capacity) + capacity / 20,
+        find_kafka: |shared| weir::Settings::from_catalog(shared).1.kafka,
         ..settings
     };
     let store = Store::new(host.clone(), meta.clone()).with_bucket(weir::S3Objects::of_cluster).with_cache(capacity);

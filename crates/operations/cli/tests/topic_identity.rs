@@ -124,7 +124,9 @@ fn wait_for_goes_by_the_topic_in_apache_kafka_and_not_by_its_namesake() {
     let wait_for = |site: &mut Site, place: &str| {
         site.run(&format!(r#"ask "SET statement_timeout = '60s'; SELECT weir.wait_for('sales', {place})""#))
     };
+    assert!(wait_for(&mut site, "2, 0").contains("has no partition 2"));
     site.make_sales(3, false);
+    assert!(wait_for(&mut site, "2, 0").contains("has no partition 2"));
 
     site.run("weir backup --dir data --to copy; weir down --dir data; rm -r data");
     site.run("weir restore --dir data --from copy --take-over --machines 1; connect");
