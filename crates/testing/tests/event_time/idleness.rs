@@ -60,6 +60,24 @@ fn a_rejected_record_wakes_a_marked_partition_for_good_even_between_two_recoveri
 }
 
 #[test]
+fn a_marked_partition_that_has_had_records_holds_nothing_up_after_a_recovery() {
+    for (is_planted, expected) in [(false, 79_000), (true, 69_000)] {
+        run_with(settings(), by_default(), async move |cluster| {
+            if is_planted {
+                cluster.simulation().plant("mark-waits-after-a-recovery");
+            }
+            tick(cluster, &[0, 1], 0..2).await;
+            tick(cluster, &[0], 2..70).await;
+            assert_eq!(cluster.mark_idle("events").await, [1, 2, 3]);
+            assert_eq!(watermark(cluster).await, Some(69_000));
+            rescale(cluster, 2);
+            tick(cluster, &[0], 70..80).await;
+            assert_eq!(watermark(cluster).await, Some(expected));
+        });
+    }
+}
+
+#[test]
 fn a_partition_with_steady_noise_can_be_marked_and_still_wakes_when_its_producer_is_back() {
     run_with(settings(), by_default(), async |cluster| {
         let with_noise = async |seconds: std::ops::Range<i64>| {

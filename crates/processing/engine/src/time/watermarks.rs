@@ -254,7 +254,9 @@ impl SourceTimes {
             let is_marked = known.is_marked() || standing.is_some() && self.is_marked_idle(partition, known.place());
             known.set_marked(is_marked, quiet.is_silent());
 
-            let is_excused = is_quiet && idle_after.is_some() || standing.is_some() && is_marked;
+            // The checkpoint has a mark only if the partition stood still, which a new generation has yet to see.
+            let may_rest = standing.is_some() || !faults::planted("mark-waits-after-a-recovery");
+            let is_excused = is_quiet && idle_after.is_some() || may_rest && is_marked;
             let is_idle = is_excused && input.is_at_end(partition, offset);
             holdups.extend(standing.filter(|_| !is_excused).map(|standing_for| {
                 let (source, highest_ms) = (self.source.to_string(), known.place());
