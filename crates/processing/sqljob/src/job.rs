@@ -166,7 +166,7 @@ impl SqlJob {
         Ok(SqlJob { partial_topics, former_sinks: &self.former_sinks - &self.sinks, ..self })
     }
 
-    /// From cluster version 4 on: gives it a new table of [watermarks], if that of the `previous` job may have a row that
+    /// From cluster version 4 on: gives it a new table of watermarks, if that of the `previous` job may have a row that
     /// this `release` would leave standing.
     pub fn renewing_watermarks(mut self, previous: Option<&SqlJob>, release: u64) -> Result<SqlJob> {
         let names_in = |job: &SqlJob| anyhow::Ok(BTreeSet::from_iter(watermarks::rows_of(&job.read()?.0).into_keys()));

@@ -12,7 +12,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use weir::Pipeline;
 use weir_dialect::{SqlError, SqlState};
 use weir_engine::Waiver;
-use weir_views::{Clock, Plan, RelationKind, Replacement, Source};
+use weir_views::{Clock, Plan, RelationKind, Replacement, Source, SourceColumn};
 
 use crate::catch_up::name_of_id;
 use crate::clocks::{self, JobClocks};
@@ -97,7 +97,7 @@ pub(crate) fn successions<'a>(
         plan.sources().flat_map(|(new, it)| replaced_by(plan, plan.nodes[new].id).map(move |old| (new, it, old)));
     pairs.filter_map(|(new, source, Replacement { id, names, source: old, by, is_added })| {
         let (own, theirs) = source.watermark.zip(old.watermark)?;
-        let has_same_column = source.columns[own.column].name == old.columns[theirs.column].name;
+        let has_same_column = source.columns[own.column] == old.columns[theirs.column];
         let has_same_rule = own.delay == theirs.delay && source.start == old.start && ids_of(source) == ids_of(old);
         (*is_added && has_same_column && source.time_unit == old.time_unit).then(|| Succession {
             new,
@@ -116,9 +116,9 @@ pub(crate) fn successions<'a>(
     })
 }
 
-fn ids_of(source: &Source) -> Option<(std::time::Duration, Vec<&String>)> {
+fn ids_of(source: &Source) -> Option<(std::time::Duration, Vec<&SourceColumn>)> {
     let dedup = source.dedup.as_ref()?;
-    Some((dedup.horizon, dedup.columns.iter().map(|&column| &source.columns[column].name).collect()))
+    Some((dedup.horizon, dedup.columns.iter().map(|&column| &source.columns[column]).collect()))
 }
 
 /// Why a staged upgrade must not switch, by the partitions of a worker that has caught up.

@@ -240,7 +240,7 @@ pub struct Dedup {
 }
 
 /// One column of a [`Source`].
-#[derive(Clone, Serialize, Deserialize)]
+#[derive(Clone, PartialEq, Serialize, Deserialize)]
 pub struct SourceColumn {
     /// As queries name it.
     pub name: String,

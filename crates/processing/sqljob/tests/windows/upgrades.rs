@@ -124,6 +124,24 @@ fn a_new_column_needs_no_waiver_and_its_source_takes_over_the_watermark() {
 }
 
 #[test]
+fn a_column_of_times_or_of_ids_that_keeps_only_its_name_is_another() {
+    check_seeds(0..1, async |simulation| {
+        let before = with(&job("id NUMERIC(10, 2),"), "dedup_by = 'id', dedup_for = '1 day'");
+        let trial = Trial::start(&simulation, settings(), &before).await;
+        for partition in 0..3 {
+            let record = |at: u32| (key_in(partition), Some(format!(r#"{{"n":1,"t":{at},"id":{partition}.{at}}}"#)));
+            trial.send("events", [record(11), record(12), record(25)]).await;
+        }
+        pass(&trial, 20).await;
+        assert_eq!(sums(&trial, "closed").await, ["6"]);
+        for (old, new) in [("NUMERIC(10, 2)", "NUMERIC(10, 0)"), ("t TIMESTAMPTZ", "t TIMESTAMP")] {
+            let refusal = trial.upgrade(&before.replace(old, new)).await.expect_err(new);
+            assert!(refusal.contains(WAIVER), "{refusal}");
+        }
+    });
+}
+
+#[test]
 fn a_source_of_cluster_version_3_has_no_proof_of_its_verdicts() {
     check_seeds(0..1, async |simulation| {
         simulation.install(Versions { newest: ClusterVersion::THIRD, ..Versions::SOURCE });
