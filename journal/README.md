@@ -152,6 +152,10 @@ These twenty explain the most, in this order:
 | [checks-after-0-2-0](checks-after-0-2-0.md) | independent tests of 0.2.0 and of its fixes, and what those cost |
 | [a-views-past](a-views-past.md) | a view gets all of its past or is refused: starts in the file, and state that earlier releases left |
 | [watermarks-in-sql](watermarks-in-sql.md) | late records, frontiers, freed windows and their past, `now()`, and other engines' spellings |
+| [which-records-count-after-an-upgrade](which-records-count-after-an-upgrade.md) | a changed source is refused, or proves by digests that it counts the same records |
+| [outdated-plans](outdated-plans.md) | running views keep a plan with a mistake, and how an upgrade's check finds them |
+| [expired-rows](expired-rows.md) | following a floor's expired rows up a query's plan, and what a second test found in that |
+| [limits-of-the-log-that-stand](limits-of-the-log-that-stand.md) | the log's known limits, looked at again |
 | [staged-upgrades](staged-upgrades.md) | old views serve until the new ones are whole, and an upgrade can be cancelled |
 | [skipping-lost-records](skipping-lost-records.md) | a job skips lost records by a command, and `log_gaps` lists them |
 | [chains-of-upgrades](chains-of-upgrades.md) | random upgrades of jobs in SQL beside PostgreSQL |

@@ -524,3 +524,83 @@ L is the log, T state, U upgrades, R copies, Q answers, S stalls, and K what the
 - [A late message stalled a restored cluster](W3-a-late-message-stalled-a-restored-cluster.md)
 - [A restore went below an earlier one](W4-a-restore-went-below-an-earlier-one.md)
 - [A late batch came back in a recreated topic](a-late-batch-came-back-in-a-recreated-topic.md)
+
+## The bugs of `2c403a07`
+
+Independent tests found nearly all of these, some in the fixes themselves. What is left of them is in the [known issues](../../docs/known-issues.md).
+
+- [A backup passed its check, and could not be restored](a-backup-passed-its-check-and-could-not-be-restored.md)
+- [A broker that only read was never left out](a-broker-that-only-read-was-never-left-out.md)
+- [A change of the job's source dropped acknowledged records](a-change-of-source-dropped-acknowledged-records.md)
+- [A column of one schema was read from another](a-column-was-read-from-another-schema.md)
+- [A copy that had run for a moment halted its original](a-copy-halted-its-original.md)
+- [A crash of Apache Kafka was taken for a restore](a-crash-of-kafka-was-taken-for-a-restore.md)
+- [A deleted topic that was kept was not treated as a topic](a-deleted-topic-was-not-treated-as-a-topic.md)
+- [A drill left a hold in the cluster that it read](a-drill-left-a-hold-behind.md)
+- [A restore that committed nothing spoiled the database for the next](a-failed-restore-spoiled-the-database.md)
+- [A freed row failed its join for good](a-freed-row-failed-its-join-for-good.md)
+- [A backup that its moments had filled stayed full](a-full-backup-stayed-full.md)
+- [A group waited for ever for its leader's assignment](a-group-waited-for-ever-for-its-assignment.md)
+- [A job within its budget was stopped](a-job-within-its-budget-was-stopped.md)
+- [An acknowledged key came back null among binary values](a-key-came-back-null-among-binary-values.md)
+- [A machine died of SIGPIPE in its turn of a restart](a-machine-died-of-sigpipe-in-its-restart.md)
+- [A mark of `weir idle` paused after a recovery](a-mark-of-idleness-paused-after-a-recovery.md)
+- [One NULL let a floor delete every other row](a-null-let-a-floor-delete-every-row.md)
+- [A purged topic stayed on the disks, and entered new backups](a-purged-topic-stayed-on-the-disks.md)
+- [A redefined column of times or ids passed the trial](a-redefined-column-passed-the-trial.md)
+- [A refused change of another user's group was not logged](a-refused-change-of-a-group-was-not-logged.md)
+- [A remembered answer left no record of access](a-remembered-answer-left-no-record-of-access.md)
+- [A restore misled your own PostgreSQL, in two ways](a-restore-misled-your-own-postgresql.md)
+- [A resumed job could not skip its loss](a-resumed-job-could-not-skip-its-loss.md)
+- [A returned zone read its copies in tiny pieces](a-returned-zone-read-its-copies-in-tiny-pieces.md)
+- [A lost name server stopped all new connections](a-slow-name-server-stopped-all-connections.md)
+- [A staged upgrade acted on the world](a-staged-upgrade-acted-on-the-world.md)
+- [A start in Kafka began at a transaction](a-start-in-kafka-began-at-a-transaction.md)
+- [A trial passed for proof that a topic has no gap](a-trial-passed-for-proof-of-no-gap.md)
+- [A view's error showed a row that its reader had no right to](a-views-error-showed-a-forbidden-row.md)
+- [A merge that waited kept every job's retired files](a-waiting-merge-kept-every-jobs-files.md)
+- [All was well, while trouble went untold](all-was-well-while-trouble-went-untold.md)
+- [An added job did not survive its zone](an-added-job-did-not-survive-its-zone.md)
+- [An added job never got past a silent broker](an-added-job-never-got-past-a-silent-broker.md)
+- [An added job's past went by the first job's](an-added-jobs-past-went-by-the-first-jobs.md)
+- [An equality matched NULLs after a NULL-safe join](an-equality-matched-nulls-after-a-null-safe-join.md)
+- [An image of the disks swept what its original needed](an-image-swept-what-its-original-needed.md)
+- [A machine of 0.3.0 deleted without asking](an-old-machine-deleted-unasked.md)
+- [The facts of an older moment were taken for those of its place](an-older-moment-was-taken-for-its-place.md)
+- [An export passed for complete, though a source was never read](an-unread-source-passed-for-complete.md)
+- [An upgrade broke servers that take no checksum header](an-upgrade-broke-servers-without-checksums.md)
+- [An upgrade judged old records again](an-upgrade-judged-old-records-again.md)
+- [An upgrade needed a right in Kafka that the manual does not name](an-upgrade-needed-a-right-in-kafka-that-the-manual-does-not-name.md)
+- [Commands forgot added jobs](commands-forgot-added-jobs.md)
+- [Drivers spelled their statements otherwise](drivers-spelled-statements-otherwise.md)
+- [Explain hid that a sink keeps every row](explain-hid-that-a-sink-keeps-every-row.md)
+- [Flink's spellings were only approximated](flinks-spellings-were-only-approximated.md)
+- [Ids went back, and offsets jumped, when a topic came back](ids-went-back-and-offsets-jumped-with-a-topics-return.md)
+- [JDBC could not send a time](jdbc-could-not-send-a-time.md)
+- [kafkajs doubled a record without a key](kafkajs-doubled-a-record-without-a-key.md)
+- [kafkajs was shown a broker that could not serve it, or one of another zone](kafkajs-was-shown-a-broker-that-could-not-serve-it.md)
+- [Listeners disagreed about a host's name](listeners-disagreed-about-a-name.md)
+- [New topic ids and lost leader epochs stopped clients that worked with 0.3.0](new-ids-and-lost-epochs-stopped-running-clients.md)
+- [now() was refused after a join](now-was-refused-after-a-join.md)
+- [Old connections hid machines that could make or take no new ones](old-connections-hid-a-closed-door.md)
+- [One clock decided what cannot be taken back](one-clock-decided-what-cannot-be-taken-back.md)
+- [One job took another's topic](one-job-took-anothers-topic.md)
+- [One refused setting made a mirror delete what its source kept](one-refused-setting-made-a-mirror-delete.md)
+- [One user's look-ups stalled all others](one-users-look-ups-stalled-all-others.md)
+- [One verdict stood for the whole bucket](one-verdict-stood-for-the-whole-bucket.md)
+- [Only the job told the status of the bucket](only-the-job-told-of-the-bucket.md)
+- [Two peers were blamed in the place of a machine that had lost their zone](peers-were-blamed-for-a-machine-that-lost-their-zone.md)
+- [PostgreSQL did not list skipped records](postgresql-did-not-list-skipped-records.md)
+- [Quiet time lived in one source's memory](quiet-time-was-forgotten.md)
+- [Relayed batches waited for a beat while their producer could send nothing](relayed-batches-waited-for-a-beat.md)
+- [Repairs and merges took the room that commits need](repairs-and-merges-took-the-jobs-room.md)
+- [Rows of an open window were emitted](rows-of-an-open-window-were-emitted.md)
+- [The console misled in a browser](the-console-misled-in-a-browser.md)
+- [The coordinator's decisions ignored who can reach the bucket](the-coordinator-ignored-who-reaches-the-bucket.md)
+- [The status's lag grew while the coordinator could not reach one broker](the-lag-grew-while-one-broker-was-out-of-reach.md)
+- [Four of the manual's steps failed as written](the-manuals-steps-failed-as-written.md)
+- [The page stopped naming a slow worker once its machine was a suspect](the-page-stopped-naming-a-slow-worker.md)
+- [Two fixes changed the formats of cluster version 3](two-fixes-changed-a-released-format.md)
+- [Two seeds of the story in which features meet](two-seeds-where-features-meet.md)
+- [`weir.wait_for` took Kafka's topic for its namesake](wait-for-took-kafkas-topic-for-its-namesake.md)
+- [What a restore cannot know, tried again](what-a-restore-cannot-know.md)
