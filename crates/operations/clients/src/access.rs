@@ -75,8 +75,8 @@ impl Access {
         login: Option<(String, String)>,
         node: &Address,
     ) -> Result<LedgerConnection> {
-        let stream = TcpStream::connect((node.host.as_str(), node.port)).await.context("error connecting to server")?;
-        stream.set_nodelay(true)?;
+        let stream = TcpStream::connect((node.host.as_str(), node.port)).await.context(Unreachable)?;
+        stream.set_nodelay(true).context(Unreachable)?;
         self.connect_to_ledger_over(stream, login, node).await
     }
 
@@ -135,5 +135,15 @@ impl Deref for LedgerConnection {
 impl Drop for LedgerConnection {
     fn drop(&mut self) {
         self.task.abort();
+    }
+}
+
+/// No connection to a ledger node came about. Another node, or a later try, may do.
+#[derive(Debug)]
+pub(crate) struct Unreachable;
+
+impl std::fmt::Display for Unreachable {
+    fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        formatter.write_str("error connecting to server")
     }
 }

@@ -80,7 +80,7 @@ fn a_rolling_upgrade_needs_the_release_before_at_its_own_version() {
     site.run_installed("raise-version --dir live");
     site.install(WEIR);
     site.weir("restart --dir live --timeout 180s");
-    assert!(site.weir("raise-version --dir live").contains("is at version 3"));
+    assert!(site.weir("raise-version --dir live").contains("is at version 4"));
     site.bill("live");
 }
 
@@ -100,7 +100,7 @@ fn a_cluster_of_the_second_release_comes_through_a_stop_and_its_program_never_ru
     fail(&site.0, &format!("upgrade --dir live --job {}", second.display()), OLD_PROGRAM);
     site.weir(&format!("upgrade --dir live --job {WEIR}"));
     site.weir("restart --dir live --timeout 180s");
-    assert!(site.weir("raise-version --dir live").contains("is at version 3"));
+    assert!(site.weir("raise-version --dir live").contains("is at version 4"));
     site.bill("live");
 
     site.weir("savepoint export --dir live before by-current");

@@ -169,6 +169,6 @@ fn may_pass(error: &anyhow::Error) -> bool {
         Some(error) => {
             error.code().is_none_or(|state| !["0A", "22", "28", "3F", "42", "72"].contains(&&state.code()[..2]))
         }
-        None => error.is::<tokio::time::error::Elapsed>(),
+        None => error.is::<tokio::time::error::Elapsed>() || error.is::<crate::access::Unreachable>(),
     }
 }
