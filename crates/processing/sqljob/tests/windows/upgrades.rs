@@ -48,24 +48,28 @@ async fn start_with_a_woken_partition(simulation: &Simulation) -> Trial {
     trial
 }
 
+/// Jobs in which a source with another name and one more column takes the place of `events`.
+fn moves_to_a_new_column() -> [String; 4] {
+    let (old, new) = (timed_source("events", ""), |name| timed_source(name, "more INT,"));
+    [
+        format!("{} {} {SINK}", new("renamed"), closed_windows("closed", "renamed")),
+        format!("{old} {} {} {SINK}", new("second"), closed_windows("closed", "second")),
+        format!("{} {}", new("renamed"), closed_windows("other", "renamed")),
+        format!("{old} {} {} {}", new("second"), closed_windows("w", "second"), SINK.replace("closed", "w")),
+    ]
+}
+
 #[test]
 fn no_name_lets_another_source_judge_again_a_record_that_was_below_the_watermark() {
     check_seeds(0..1, async |simulation| {
         let trial = start_with_a_woken_partition(&simulation).await;
-        let (old, new) = (timed_source("events", ""), |name| timed_source(name, "more INT,"));
-        for changed in [
-            format!("{} {} {SINK}", new("renamed"), closed_windows("closed", "renamed")),
-            job("more INT,"),
-            format!("{old} {} {} {SINK}", new("second"), closed_windows("closed", "second")),
-            format!("{} {}", new("renamed"), closed_windows("other", "renamed")),
-            format!("{old} {} {} {}", new("second"), closed_windows("w", "second"), SINK.replace("closed", "w")),
-        ] {
+        for changed in moves_to_a_new_column().into_iter().chain([job("more INT,")]) {
             let refusal = trial.upgrade(&with(&changed, IDLING)).await.expect_err(&changed);
             assert!(refusal.contains(WAIVER), "{refusal}");
         }
         let renamed = format!("{} {} {SINK}", timed_source("renamed", ""), closed_windows("closed", "renamed"));
         trial.upgrade(&with(&renamed, IDLING)).await.unwrap();
-        let second = format!("{renamed} {} {}", new("second"), closed_windows("other", "second"));
+        let second = format!("{renamed} {} {}", timed_source("second", "more INT,"), closed_windows("other", "second"));
         trial.upgrade(&with(&second, IDLING)).await.unwrap();
         send_to(&trial, 1, &[(0, 25)]).await;
         pass(&trial, 20).await;
@@ -73,15 +77,20 @@ fn no_name_lets_another_source_judge_again_a_record_that_was_below_the_watermark
     });
 }
 
-/// The new column rejects the record that has made another late.
-async fn add_a_column_that_a_record_does_not_fit(simulation: Simulation) {
-    let trial = Trial::start(&simulation, settings(), &job("")).await;
+/// The column `more` would reject the record that has made another late.
+async fn start_with_records_that_a_new_column_rejects(simulation: &Simulation) -> Trial {
+    let trial = Trial::start(simulation, settings(), &job("")).await;
     for partition in 0..3 {
         send_to(&trial, partition, &[(1, 5)]).await;
         trial.send("events", [(key_in(partition), Some(r#"{"n":0,"t":25,"more":"no number"}"#.into()))]).await;
         send_to(&trial, partition, &[(1000, 6), (0, 26)]).await;
     }
     assert_eq!(listed(&trial).await, 3);
+    trial
+}
+
+async fn add_a_column_that_a_record_does_not_fit(simulation: Simulation) {
+    let trial = start_with_records_that_a_new_column_rejects(&simulation).await;
     trial.upgrade(&job("more INT,")).await.unwrap();
     let hindrance = hindrance(&trial).await;
     assert_eq!(sums(&trial, "closed").await, ["3"], "a closed window has changed");
@@ -97,6 +106,21 @@ fn a_new_column_that_changes_which_records_count_holds_the_switch_back() {
     check_seeds(0..2, add_a_column_that_a_record_does_not_fit);
     PlantedBug::new("switch-trusts-a-new-source", "a closed window has changed")
         .assert_caught(0..1, add_a_column_that_a_record_does_not_fit);
+}
+
+#[test]
+fn no_name_lets_another_source_judge_a_closed_windows_records_again() {
+    for changed in moves_to_a_new_column() {
+        check_seeds(0..2, async move |simulation| {
+            let trial = start_with_records_that_a_new_column_rejects(&simulation).await;
+            let objection = match trial.upgrade(&changed).await {
+                Ok(()) => hindrance(&trial).await,
+                Err(refusal) => Some(refusal),
+            };
+            assert!(objection.as_ref().is_some_and(|it| it.contains(WAIVER)), "{changed}: {objection:?}");
+            assert_eq!(sums(&trial, "closed").await, ["3"], "a closed window has changed: {changed}");
+        });
+    }
 }
 
 /// The partitions that were idle hold the watermark again by the time of the upgrade.
