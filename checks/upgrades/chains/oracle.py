@@ -169,7 +169,7 @@ def judge_epochs(
     ledger.execute("RESET weir.epoch")
 
 
-def judge_rejects(ledger: Connection, releases: list[Release]) -> Iterator[str]:
+def judge_rejects(ledger: Connection, served: list[Release], cancelled: list[Release]) -> Iterator[str]:
     """A record is listed if the last job rejects it, and at most once for each form of its source that does.
 
     A source with a watermark may list it again each time that it comes back.
@@ -185,10 +185,12 @@ def judge_rejects(ledger: Connection, releases: list[Release]) -> Iterator[str]:
         }
 
     listed = Counter(ledger.execute("SELECT topic, log_partition, log_offset FROM rejects"))
-    if missing := {place for place, *_ in rejects(releases[-1])} - listed.keys():
+    if missing := {place for place, *_ in rejects(served[-1])} - listed.keys():
         yield f"missing reject: {min(missing)}"
-    allowed = Counter(place for place, *_ in set().union(*map(rejects, releases)))
-    for before, release in pairwise(releases):
-        allowed.update(place for place, source, _ in rejects(release) - rejects(before) if source.delay)
+    allowed = Counter(place for place, *_ in set().union(*map(rejects, cancelled + served)))
+    seen = set()
+    for before, release in pairwise(map(rejects, served)):
+        seen |= before
+        allowed.update(place for place, source, _ in (release - before) & seen if source.delay)
     if surplus := listed - allowed:
         yield f"repeated reject: {min(surplus)}"

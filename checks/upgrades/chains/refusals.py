@@ -4,7 +4,7 @@ import re
 from dataclasses import replace
 
 from .jobs import RENAMED, TERMS, Job, Source, topic_of
-from .oracle import verdicts
+from .oracle import Release, fits, verdicts
 from .topics import Topic
 
 # Each with its topic.
@@ -58,6 +58,31 @@ def counts_others(name: str, old: Source, new: Source, topic: Topic, ends: tuple
     """Whether the two differ on any record before `ends` that both have."""
     before, after = ({it[:2]: it[3] for it in verdicts(name, source, topic, ends)} for source in (old, new))
     return any(before[place] != after[place] for place in before.keys() & after.keys())
+
+
+def changes_the_rule(old: Source, new: Source) -> bool:
+    """Whether the two differ in more than their columns."""
+    return (old.delay, old.start, old.drops_repeats) != (new.delay, new.start, new.drops_repeats)
+
+
+def has_late_records(topic: str, releases: list[Release]) -> bool:
+    """Whether a source of any of these `releases` finds a record late in `topic`, even before that was made anew."""
+    return any(
+        not is_accepted and fits(record, name, release.job.sources[name])
+        for release in releases
+        for name, read in release.topics.items()
+        if topic_of(name) == topic
+        for *_, record, is_accepted in verdicts(name, release.job.sources[name], read, read.ends())
+    )
+
+
+def rereads_ids(job: Job, last: Job, topic: str) -> bool:
+    """Whether `job` has a new source with `dedup_by` of a `topic` whose repeats the `last` job drops."""
+    old, new = (
+        {source for name, source in it.sources.items() if topic_of(name) == topic and source.drops_repeats}
+        for it in (last, job)
+    )
+    return bool(old and new - old)
 
 
 def follow_advice(job: Job, refusal: str, topics: dict[str, Topic], version: int) -> Job | None:

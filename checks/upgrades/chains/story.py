@@ -14,7 +14,16 @@ from .cluster import Cluster, Connection, wait_until
 from .jobs import Job, Meaning, Source, topic_of
 from .oracle import CATCHING_UP, Release, answer, covered, judge_epochs, judge_rejects
 from .readers import Follower, read_sink
-from .refusals import counts_others, follow_advice, has_lost, judged_again, needs_the_log
+from .refusals import (
+    changes_the_rule,
+    counts_others,
+    follow_advice,
+    has_late_records,
+    has_lost,
+    judged_again,
+    needs_the_log,
+    rereads_ids,
+)
 from .topics import PARTITIONS, Topic, start
 
 
@@ -61,7 +70,7 @@ class Story:
                 self.step(Random(self.chance.random()))
             self.settle()
             with self.cluster.connect() as ledger:
-                self.findings += judge_rejects(ledger, self.cancelled + self.releases) if not self.partial else []
+                self.findings += judge_rejects(ledger, self.releases, self.cancelled) if not self.partial else []
         except TimeoutError as error:
             self.findings.append(f"stall: {error}\n{self.cluster.weir('status').stdout}")
         with self.cluster.connect() as ledger:
@@ -171,7 +180,7 @@ class Story:
         drop, kind, name = asked.groups() if asked and asked[1] not in drops else ("", "", "")
         if kind == "former" and self.last_read(name) is not self.topics[name]:
             self.upgrade(job, drops | {drop}, accepts_losses)
-        elif drop in rejudged or kind == "lateness" and job.is_timed and "a former source" in done.stderr:
+        elif drop in rejudged or kind == "lateness" and "a former source" in done.stderr and self.was_late(job, name):
             self.seen["refusals for lateness"] += 1
             if accepts_losses:
                 self.upgrade(job, drops | {drop}, accepts_losses)
@@ -190,12 +199,22 @@ class Story:
         elif "still catching up" not in done.stderr:
             self.findings.append(f"false refusal: {done.stderr}")
 
+    def was_late(self, job: Job, written_name: str) -> bool:
+        """Whether `rejects` may list late records of the topic of that source of `job`."""
+        topics = (topic_of(name) for name in job.sources if job.name_of(name) == written_name)
+        return any(has_late_records(topic, self.cancelled + self.releases) for topic in topics)
+
     def judge_replacements(self, replaced: set[tuple[str, Source]]) -> None:
-        """Without a waiver, a source must count just those of the records that the job had read which the old one has."""
+        """Without a waiver, a source must count just those of the records that the job had read which the old one has.
+
+        Only its columns may differ, unless it starts after all those records.
+        """
         last = self.releases[-1]
         for name, new in replaced:
-            topic = last.topics[name]
-            if topic in self.read and counts_others(name, last.job.sources[name], new, topic, self.read[topic]):
+            old, topic = last.job.sources[name], last.topics[name]
+            read = self.read.get(topic, (0,) * PARTITIONS)
+            is_after = all(map(int.__ge__, topic.places(new.start), read))
+            if changes_the_rule(old, new) and not is_after or counts_others(name, old, new, topic, read):
                 self.findings.append(f"unasked change: another source has taken the place of {name}")
             self.seen["replacements without a waiver"] += 1
 
@@ -237,7 +256,7 @@ class Story:
             starts = (topic.places(it.start) for source, it in job.sources.items() if topic_of(source) == name)
             return any(any(map(int.__gt__, start, topic.ends())) for start in starts)
         if "count each id only once" in refusal:
-            return bool(self.kafka) and any(it.drops_repeats for it in self.releases[-1].job.sources.values())
+            return bool(self.kafka) and rereads_ids(job, self.releases[-1].job, name)
         if "earlier release" in refusal:
             return self.has_inherited and bool(topic.lost)
         # Neither Apache Kafka nor an earlier release keeps the times of records that are gone.
