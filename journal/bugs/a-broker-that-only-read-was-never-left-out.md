@@ -6,8 +6,8 @@
 
 **Cause.** A broker looked for its own fault only while a flush was stuck, and this one had nothing to write. Its reads timed out with `NOT_LEADER_OR_FOLLOWER`, upon which the client was sent to the same broker again.
 
-**Fix.** A read that runs out of time now starts the same inquiry (`log/stall.rs`): can this broker make a small write, and can others? Judging by the read itself would blame a broker for an extent whose stores are all away.
+**A fix that was taken back.** A read that ran out of time started the same inquiry as a stuck flush (`log/stall.rs`): can this broker make a small write, and can others? Judging by the read itself would blame a broker for an extent whose stores are all away.
 
-**Cost.** One small write for each 5 s in which reads time out.
+That costs a small write for each 5 s in which reads time out. With it, `a_batch_is_read_from_disks_that_take_a_quarter_of_a_minute_for_it` never got its batch under 2 of 8 seeds, and its log showed those writes giving up extents on disks that were slow already. The bug is open.
 
-**Test.** `so_has_one_that_only_reads_and_reaches_no_store` in `simulation/tests/half_connected.rs`.
+**Lesson.** An inquiry into slowness must not add work to what is slow.

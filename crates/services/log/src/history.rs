@@ -27,29 +27,17 @@ pub(crate) type Outcomes = BTreeMap<PartitionId, Result<Stretch, ErrorCode>>;
 
 /// How long a read may take. It doubles when it runs out, or stores that are only slow would never give a large batch.
 #[derive(Default)]
-pub(crate) struct Patience {
-    longer: Cell<(Duration, Moment)>,
-    timed_out_at: Cell<Option<Moment>>,
-}
+pub(crate) struct Patience(Cell<(Duration, Moment)>);
 
 impl Patience {
-    /// When a read from the stores ran out of time, if none has succeeded since.
-    pub fn timed_out_at(&self) -> Option<Moment> {
-        self.timed_out_at.get()
-    }
-
-    pub fn forget_timeout(&self) {
-        self.timed_out_at.take();
-    }
-
     fn limit(&self, now: Moment) -> Duration {
-        let (longer, until) = self.longer.get();
+        let (longer, until) = self.0.get();
         if now < until { longer } else { PATIENCE }
     }
 
     fn allow(&self, limit: Duration, now: Moment) {
         let limit = limit.max(self.limit(now));
-        self.longer.set((limit, now + limit * LIMITS_REMEMBERED));
+        self.0.set((limit, now + limit * LIMITS_REMEMBERED));
     }
 }
 
@@ -134,9 +122,7 @@ async fn read_in(slot: Slot, broker: Rc<Broker>, wants: Vec<Want>, most_bytes: u
     };
     let (limit, mut reading) = (broker.history_patience.limit(broker.host.now()), pin!(reading));
     if let Ok(outcome) = broker.host.timeout(limit, &mut reading).await {
-        return outcome.inspect(|_| broker.history_patience.forget_timeout());
-    } else if !broker.store.has_failing_read() {
-        broker.history_patience.timed_out_at.update(|at| at.or(Some(broker.host.now())));
+        return outcome;
     }
     // The fetch gets its error. The read goes on, to tell a slow bucket, which earns more time, from a silent one.
     while broker.store.has_failing_read() {

@@ -1,4 +1,4 @@
-//! A broker that alone cannot use the stores has its partitions and its zone's clients served by others.
+//! A broker that alone cannot write has its partitions led by others.
 
 use std::rc::Rc;
 use std::time::Duration;
@@ -22,12 +22,12 @@ const ASKED_BROKERS: usize = 4;
 const TRIAL_TAG: i32 = 22_370;
 const TRIAL_VERSION: i16 = 3;
 
-/// Has its machine left out for as long as a flush or a read is stuck, while other brokers can write.
+/// Has its machine left out for as long as a flush is stuck, while other brokers can write.
 pub(crate) async fn watch(broker: Rc<Broker>) {
     let Broker { host, meta, .. } = &*broker;
     loop {
         host.tick(LOOK).await;
-        let Some(began) = waits(&broker).min().filter(|began| host.now() - *began >= 2 * LOOK) else {
+        let Some(began) = broker.waiting_since().filter(|began| host.now() - *began >= 2 * LOOK) else {
             continue;
         };
         // A large flush may just be slow. A small write, on connections that do not have to carry it, is not.
@@ -39,7 +39,6 @@ pub(crate) async fn watch(broker: Rc<Broker>) {
         };
         drop(store);
         if !is_at_fault {
-            broker.history_patience.forget_timeout();
             host.sleep(STALL / 2).await;
         } else {
             tracing::warn!("this machine is left out, because its broker cannot write though others can");
@@ -49,15 +48,9 @@ pub(crate) async fn watch(broker: Rc<Broker>) {
     }
 }
 
-/// When the flush began that is under way, and when a read ran out of time, if none has succeeded since.
-fn waits(broker: &Broker) -> impl Iterator<Item = Moment> {
-    let read = broker.history_patience.timed_out_at().filter(|_| !planted("broker-minds-only-its-writes"));
-    broker.waiting_since().into_iter().chain(read)
-}
-
-/// Waits until the wait that `began` then has ended, or has stalled though another broker could write.
+/// Waits until the flush that `began` then has ended, or has stalled though another broker could write.
 async fn is_stuck_alone(broker @ Broker { host, meta, .. }: &Broker, began: Moment) -> bool {
-    let is_stuck = || waits(broker).any(|since| since == began);
+    let is_stuck = || broker.waiting_since() == Some(began);
     host.sleep(STALL / 2).await;
     let mut known = None;
     while is_stuck() {

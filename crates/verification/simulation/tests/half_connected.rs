@@ -6,8 +6,7 @@ use std::time::Duration;
 
 use weir_catalog::job::CurrentCoordinator;
 use weir_catalog::ledger::Head;
-use weir_catalog::log::Survey;
-use weir_kafka::{Client, Consumer, Producer, TopicPartition};
+use weir_kafka::{Client, Producer, TopicPartition};
 use weir_simulation::{Cluster, Shape, Trial};
 use weir_simulator::{DiskFaults, Machine, PlantedBug, Simulation, check_seeds};
 
@@ -149,32 +148,6 @@ fn a_broker_that_can_open_no_connection_has_its_machine_left_out() {
     };
     check_seeds(0..6, story);
     PlantedBug::new("stuck-broker-only-asks-others", "the acknowledgements").assert_caught(0..6, story);
-}
-
-#[test]
-fn so_has_one_that_only_reads_and_reaches_no_store() {
-    let story = async |simulation: Simulation| {
-        let trial = Trial::start(&simulation, Shape::usual(1)).await;
-        trial.expect_progress().await;
-        simulation.sleep(SECOND * 15).await;
-        trial.input.stop();
-        simulation.sleep(SECOND * 15).await;
-        // The last of the machines leads no partition, and has no worker.
-        let (cluster, victim) = (&trial.cluster, &trial.cluster.machines[4]);
-        cluster.machines.iter().for_each(|other| simulation.block_port(victim, other, Cluster::STORE_PORT));
-        let zone = cluster.query(Survey).await.0.brokers.into_iter().find(|it| it.address.host == victim.name());
-        let id = format!("weir_zone={}", zone.unwrap().zone.unwrap());
-        let client = Client::new(&simulation.host(), cluster.brokers()).named(id, |_, _| {});
-        let mut consumer = Consumer::new(
-            &client,
-            Default::default(),
-            (0..16).map(|it| (TopicPartition::new("readings", it), 0)).collect(),
-        );
-        let reading = async { while consumer.next().await.unwrap().next_offset == 0 {} };
-        simulation.within(SECOND * 50, "the first records", reading).await;
-    };
-    check_seeds(0..4, story);
-    PlantedBug::new("broker-minds-only-its-writes", "the first records").assert_caught(0..4, story);
 }
 
 /// Does `harm` for five minutes, given the coordinator's machine and then those that lead nothing.
